@@ -12,6 +12,7 @@ mod late;
 mod lists;
 mod look_up;
 mod row;
+mod set_reader;
 mod signed;
 mod slots;
 mod summary;
@@ -36,6 +37,7 @@ pub use self::audit::{Audit, audit_checksums, audit_segment};
 pub use self::late::LateCheck;
 pub use self::lists::{Conflicts, cut_to_page};
 use self::look_up::Damage;
+pub(crate) use self::set_reader::SetReader;
 pub(crate) use self::signed::TornSigner;
 use self::slots::Slots;
 pub use self::summary::{ConflictSummary, DropSummary, SlotSummary};
@@ -337,19 +339,9 @@ impl Archive {
         &self,
         sets: Vec<ArchivedSet>,
     ) -> impl Iterator<Item = Result<WholeSet, LedgerError>> + use<> {
-        let reader = self.reader.reading_ahead();
-        reader.will_read(sets.iter().map(|set| (set.position, set.most_image_bytes())));
-        let signers = self.signers.clone();
-        let read = move |logged| {
-            let Some((set, is_admitted)) = read_set(&reader, &signers, logged)? else {
-                return Ok(None);
-            };
-            if !is_admitted {
-                signers.note_lacking(set.key().slot, logged.position);
-            }
-            Ok(is_admitted.then_some(set))
-        };
-        sets.into_iter().map(read).filter_map(Result::transpose)
+        let reader = SetReader::new(self);
+        reader.will_read(&sets);
+        sets.into_iter().filter_map(move |set| reader.read(set, true).transpose())
     }
 
     /// The first proof of each kind of conflict in a slot.
@@ -488,24 +480,6 @@ pub(crate) fn has_torn_set(log: &LogReader, slot: u64) -> bool {
 /// The same, also for a version that another has replaced.
 pub(crate) fn has_torn_version(log: &LogReader, slot: u64) -> bool {
     torn_sets(log).chain(replaced_sets(log)).any(|(_, claim)| claim.key.slot == slot)
-}
-
-/// A set, and whether it may be used. `None` if it is torn.
-fn read_set(
-    reader: &LogReader,
-    signers: &Signers,
-    ArchivedSet { position, is_late, .. }: ArchivedSet,
-) -> Result<Option<(WholeSet, bool)>, LedgerError> {
-    let image = match reader.blob(position) {
-        Err(LogError::Torn { .. }) => return Ok(None),
-        image => image?,
-    };
-    let set = WholeSet::from_image(image).map_err(|_| LedgerError::Undecodable(position))?;
-    let is_admitted = match is_late {
-        true => signers.admits_late_set(position, &set)?,
-        false => signers.admits_set(position, &set),
-    };
-    Ok(Some((set, is_admitted)))
 }
 
 /// The fragments in the blob of a conflict's record.

@@ -7,8 +7,9 @@ use keelway_signature::verify_strict;
 use keelway_types::SlotSet;
 
 use super::row::Row;
+use super::set_reader::read_set;
 use super::version::Version;
-use super::{Archive, ArchivedSet, Holdings, read_fragments, read_set, unless_overtaken};
+use super::{Archive, ArchivedSet, Holdings, read_fragments, unless_overtaken};
 
 /// What the log has of a slot, under the present schedule.
 pub(crate) struct Signed {

@@ -10,6 +10,7 @@ use keelway_proto::Refusal;
 use keelway_types::{AbandonReason, SlotSet};
 
 use super::gate::{Gate, root_of};
+use super::upcoming::{LookUp, Upcoming, WholeBlock};
 use super::version::{Ancestor, Version, block_of, tolerate_loss};
 use crate::archive::{Archive, Ending, Held, Holdings, Proof};
 use crate::fault::Fault;
@@ -40,6 +41,7 @@ pub struct OldRead(Errand);
 enum Errand {
     List { archive: Archive, from: u64 },
     Listed(Result<Held, Fault>),
+    LookUp(LookUp),
     Sets(Version),
 }
 
@@ -52,6 +54,10 @@ impl OldRead {
                 version.read_batch(SETS_PER_POLL);
                 Errand::Sets(version)
             }
+            Errand::LookUp(mut look_up) => {
+                look_up.run();
+                Errand::LookUp(look_up)
+            }
             listed => listed,
         })
     }
@@ -63,6 +69,7 @@ enum Reading {
     List,
     /// The backlog has begun anew since.
     StaleList,
+    LookUp,
     Slot(u64),
 }
 
@@ -70,6 +77,7 @@ pub(super) struct Backlog {
     archive: Archive,
     current: SlotSet,
     old: SlotSet,
+    upcoming: Upcoming,
     /// The log's slots from this one on have yet to be added to `old`.
     unlisted_from: Option<u64>,
     fetched: Vec<Ancestor>,
@@ -91,6 +99,7 @@ impl Backlog {
         let (current, old, fetched, giving, reading, abandoned) = Default::default();
         let unlisted_from = Some(lowest_slot);
         Self {
+            upcoming: Upcoming::new(&archive),
             archive,
             current,
             old,
@@ -107,15 +116,18 @@ impl Backlog {
     }
 
     pub fn add_current(&mut self, slot: u64) {
+        self.upcoming.take(slot);
         self.current.insert(slot);
     }
 
     pub fn add_old(&mut self, slot: u64) {
+        self.upcoming.take(slot);
         self.old.insert(slot);
     }
 
     pub fn add_all_from(&mut self, slot: u64) {
         (self.unlisted_from, self.old) = (Some(slot), SlotSet::default());
+        self.upcoming.clear();
         if self.reading == Some(Reading::List) {
             self.reading = Some(Reading::StaleList);
         }
@@ -181,16 +193,21 @@ impl Backlog {
     }
 
     /// The next long read of old slots, unless one is out.
-    pub fn begin_old_read(&mut self) -> Option<OldRead> {
+    pub fn begin_old_read(&mut self, gate: &Gate) -> Option<OldRead> {
         if self.reading.is_some() {
             return None;
         }
-        let (reading, errand) = match self.giving[Source::Old as usize].take() {
-            Some(version) => (Reading::Slot(version.slot), Errand::Sets(version)),
-            None => {
-                let (from, archive) = (self.listing_due()?, self.archive.clone());
-                (Reading::List, Errand::List { archive, from })
-            }
+        let (reading, errand) = if let Some(version) = self.giving[Source::Old as usize].take() {
+            (Reading::Slot(version.slot), Errand::Sets(version))
+        } else if let Some(from) = self.listing_due() {
+            (Reading::List, Errand::List { archive: self.archive.clone(), from })
+        } else {
+            let first = self.next_slot_of(&self.old).filter(|&slot| !self.upcoming.knows(slot))?;
+            let slots = self.old.within(first..self.unlisted_from.unwrap_or(u64::MAX)).flatten();
+            let needs_sets =
+                |slot| gate.lacks_version(slot, None) && gate.has().begun(slot).is_none();
+            let slots = std::iter::once(first).chain(slots.skip_while(|&slot| slot == first));
+            (Reading::LookUp, Errand::LookUp(self.upcoming.begin(&self.archive, slots, needs_sets)))
         };
         self.reading = Some(reading);
         Some(OldRead(errand))
@@ -205,9 +222,10 @@ impl Backlog {
     ) -> Result<(), Fault> {
         match (self.reading.take(), read.0) {
             (Some(Reading::List), Errand::Listed(held)) => self.add_listed(&held?),
+            (_, Errand::LookUp(look_up)) => self.upcoming.end(look_up),
             (_, Errand::Sets(mut version)) => {
                 // A read that found no set has reached the version's end.
-                while version.advance(gate, now)? {
+                while version.advance(gate, true, now)? {
                     if !version.has_read() {
                         self.giving[Source::Old as usize] = Some(version);
                         return Ok(());
@@ -220,12 +238,13 @@ impl Backlog {
         Ok(())
     }
 
-    /// Gives up to one batch, from the next source that has any. It waits for the disk.
-    /// With `oldest_first`, slots with new events get no turns of their own.
+    /// Gives up to one batch, from the next source that has any. Unless it `can_wait` for the disk, its
+    /// only fault is [`Fault::NeedsDisk`]. With `oldest_first`, slots with new events get no turns of their own.
     pub fn work(
         &mut self,
         gate: &mut Gate,
         oldest_first: bool,
+        can_wait: bool,
         now: Duration,
     ) -> Result<(), Fault> {
         if oldest_first {
@@ -239,8 +258,12 @@ impl Backlog {
         }
         let before = gate.event_bytes();
         for _ in SOURCES {
-            self.turn = (self.turn + 1) % SOURCES.len();
-            self.work_on(SOURCES[self.turn], gate, now)?;
+            let turn = (self.turn + 1) % SOURCES.len();
+            match self.work_on(SOURCES[turn], gate, can_wait, now) {
+                Err(Fault::NeedsDisk) if gate.event_bytes() > before => {}
+                outcome => outcome?,
+            }
+            self.turn = turn;
             if gate.event_bytes() > before {
                 break;
             }
@@ -248,7 +271,13 @@ impl Backlog {
         Ok(())
     }
 
-    fn work_on(&mut self, source: Source, gate: &mut Gate, now: Duration) -> Result<(), Fault> {
+    fn work_on(
+        &mut self,
+        source: Source,
+        gate: &mut Gate,
+        can_wait: bool,
+        now: Duration,
+    ) -> Result<(), Fault> {
         let is_old = matches!(source, Source::Old);
         if is_old && self.reading.is_some() {
             return Ok(());
@@ -256,10 +285,14 @@ impl Backlog {
         let (mut sets, mut look_ups) = (0, 0);
         while !gate.is_full() && sets < SETS_PER_POLL && look_ups < LOOK_UPS_PER_POLL {
             let Some(version) = &mut self.giving[source as usize] else {
+                let is_at_hand = is_old && self.has_next_block_at_hand(gate);
+                if !is_at_hand && !can_wait {
+                    return if self.has_next(source) { Err(Fault::NeedsDisk) } else { Ok(()) };
+                }
                 let next = self.next_version(source, gate, now);
                 self.giving[source as usize] =
                     next.or_else(|it| tolerate_loss(it).map(|()| None))?;
-                look_ups += 1;
+                look_ups += usize::from(!is_at_hand);
                 continue;
             };
             // A new version's first read is the longest, so the caller gets a chance to make it an `OldRead`.
@@ -267,7 +300,7 @@ impl Backlog {
                 break;
             }
             sets += 1;
-            if !version.advance(gate, now)? {
+            if !version.advance(gate, can_wait, now)? {
                 if let (Source::Fetched, Some(block)) = (source, version.name())
                     && !gate.has().has_block(block)
                 {
@@ -281,6 +314,31 @@ impl Backlog {
             }
         }
         Ok(())
+    }
+
+    fn next_slot_of(&self, slots: &SlotSet) -> Option<u64> {
+        slots.runs().flatten().find(|&slot| !self.is_giving(slot))
+    }
+
+    /// Whether [`Self::next_version`] has anything to do.
+    fn has_next(&self, source: Source) -> bool {
+        match source {
+            Source::Current => self.next_slot_of(&self.current).is_some(),
+            Source::Old => self
+                .unlisted_from
+                .or(self.put_off.first())
+                .or(self.next_slot_of(&self.old))
+                .is_some(),
+            Source::Fetched => self.fetched.iter().any(|it| !self.is_giving(it.block.slot)),
+        }
+    }
+
+    /// Whether the next old slot can be begun without the disk.
+    fn has_next_block_at_hand(&mut self, gate: &mut Gate) -> bool {
+        self.listing_due().is_none() && {
+            self.end_head_start_if_due();
+            self.next_slot_of(&self.old).is_some_and(|slot| self.upcoming.serves(slot, gate))
+        }
     }
 
     /// Gives the follower a head start if a trim has cut this version short.
@@ -335,16 +393,24 @@ impl Backlog {
                 }
             },
         };
-        let Some(slot) = slots.runs().flatten().find(|&slot| !self.is_giving(slot)) else {
+        let Some(slot) = self.next_slot_of(slots) else {
             return Ok(None);
         };
         self.current.remove_slots(slot..=slot);
         self.old.remove_slots(slot..=slot);
-        let mut id = None;
-        let version = self.holdings(slot).and_then(|held| {
-            id = held.block_id();
-            self.look_up(slot, held, gate)
-        });
+        let (is_at_hand, mut id) =
+            (matches!(source, Source::Old) && self.upcoming.serves(slot, gate), None);
+        let version = match self.upcoming.take(slot).filter(|_| is_at_hand) {
+            Some(WholeBlock { sets, .. }) if sets.is_empty() => Ok(None),
+            Some(WholeBlock { held, sets }) => {
+                let reader = Some(self.upcoming.reader.clone());
+                Version::logged(&self.archive, gate, slot, &held, sets, reader)
+            }
+            None => self.holdings(slot).and_then(|held| {
+                id = held.block_id();
+                self.look_up(slot, held, gate)
+            }),
+        };
         match (source, &version) {
             (_, Err(fault)) if fault.is_damage() => gate.note_damage(slot, id, now),
             (Source::Old, Ok(Some(Version { logged_at: Some(position), .. }))) => {
@@ -404,7 +470,7 @@ impl Backlog {
             self.add_current(slot);
             return Ok(None);
         }
-        Version::logged(&self.archive, gate, slot, &held, sets)
+        Version::logged(&self.archive, gate, slot, &held, sets, None)
     }
 
     fn abandon(&mut self, slot: u64, reason: AbandonReason, gate: &mut Gate) -> Option<Version> {

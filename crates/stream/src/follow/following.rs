@@ -46,6 +46,8 @@ pub struct Following {
     /// The archive's edition in which the backlog was begun.
     edition: u64,
     owes_batch: bool,
+    /// Its first batch does not wait for the backlog.
+    is_new: bool,
     progress: (u64, u64),
     early: Option<Early>,
 }
@@ -92,6 +94,7 @@ impl Following {
             grown: SlotSet::default(),
             unproven_tip: None,
             owes_batch: true,
+            is_new: true,
             progress: (u64::MAX, 0),
         })
     }
@@ -194,7 +197,7 @@ impl Following {
     /// The next long read of old slots, for another thread. Polls leave those slots alone until it has
     /// [ended](Self::end_old_read). If nobody asks for it, [`Self::poll`] reads them while new ranges wait.
     pub fn begin_old_read(&mut self, now: Duration) -> Option<OldRead> {
-        self.backlog.begin_old_read().inspect(|_| self.pace.note_reading(true, now))
+        self.backlog.begin_old_read(&self.gate).inspect(|_| self.pace.note_reading(true, now))
     }
 
     /// Takes back a read that has [run](OldRead::run). The next poll gives its events.
@@ -214,12 +217,7 @@ impl Following {
             let is_at_end = self.read_news(&log, now)?;
             // New ranges don't wait while the disk is read for old ones.
             if is_at_end && !self.has_batch_due() {
-                if !self.backlog.is_empty() {
-                    self.note_move();
-                }
-                let before = self.gate.event_bytes();
-                self.backlog.work(&mut self.gate, self.pace.is_slow(), now)?;
-                self.pace.note_turn(self.gate.event_bytes() - before);
+                self.give_backlog_a_turn(true, now)?;
             }
             let may_fit_now = !self.pace.is_slow()
                 && self.early.as_ref().is_some_and(|it| it.is_stale && it.has_passed_over);
@@ -232,11 +230,27 @@ impl Following {
     pub fn poll_memory(&mut self, now: Duration) -> Polled<FollowBatch> {
         let read = self.read_news(&self.archive.reader().memory_only(), now);
         // A consumer that is slower than the heartbeats must still get its backlog.
-        let is_idle = matches!(read, Ok(true)) && self.backlog.is_idle();
-        match is_idle || self.has_batch_due() {
+        let is_idle = matches!(read, Ok(true)) && (self.is_new || self.backlog.is_idle());
+        let has_given = matches!(read, Ok(true))
+            && !is_idle
+            && !self.has_batch_due()
+            && self.give_backlog_a_turn(false, now).is_ok_and(|bytes| bytes > 0);
+        match is_idle || has_given || self.has_batch_due() {
             true => self.batch(false).map_or(Polled::CaughtUp, Polled::Batch),
             false => Polled::NeedsDisk,
         }
+    }
+
+    /// Returns how many bytes it gave.
+    fn give_backlog_a_turn(&mut self, can_wait: bool, now: Duration) -> Result<usize, Fault> {
+        if !self.backlog.is_empty() {
+            self.note_move();
+        }
+        let before = self.gate.event_bytes();
+        self.backlog.work(&mut self.gate, self.pace.is_slow(), can_wait, now)?;
+        let bytes = self.gate.event_bytes() - before;
+        self.pace.note_turn(bytes);
+        Ok(bytes)
     }
 
     /// Whether the gate's events go out before the backlog has a turn. A slow follower would find
@@ -249,6 +263,7 @@ impl Following {
     }
 
     fn batch(&mut self, has_more: bool) -> Option<FollowBatch> {
+        self.is_new = false;
         let is_due = std::mem::take(&mut self.owes_batch) || has_more || self.gate.has_events();
         is_due.then(|| FollowBatch {
             events: self.gate.take_events(),

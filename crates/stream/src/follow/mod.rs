@@ -12,6 +12,7 @@ mod following;
 mod gate;
 mod pace;
 mod searches;
+mod upcoming;
 mod version;
 
 pub use backlog::OldRead;

@@ -27,9 +27,9 @@ const LONGEST_YIELD: Duration = Duration::from_secs(30);
 /// The pause before a block is looked for again. It doubles with each failure.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
-/// These bound a leader to 10 vain searches a second, or 1,000 blocks, or 500 MB.
+/// These bound a leader to 10 vain searches a second, or 10,000 blocks, or 500 MB.
 const FAILURE_COST: Duration = Duration::from_millis(100);
-const BLOCK_COST: Duration = Duration::from_millis(1);
+const BLOCK_COST: Duration = Duration::from_micros(100);
 const NANOS_PER_BYTE: u64 = 2;
 const BURST: Duration = Duration::from_millis(500);
 /// Keeps a batch of `missing` events small.

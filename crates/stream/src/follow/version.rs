@@ -11,7 +11,7 @@ use keelway_proto::{Begun, Block, BlockName, Range, Refusal, SetEnd};
 use keelway_types::ConflictKind;
 
 use super::gate::{Gate, root_of};
-use crate::archive::{Archive, ArchivedSet, Ending, Holdings, has_torn_set};
+use crate::archive::{Archive, ArchivedSet, Ending, Holdings, SetReader, has_torn_set};
 use crate::fault::Fault;
 use crate::select::{DIVERGED, LOST, alpenglow_of, bytes_of, range_of};
 use crate::subscription::BATCH_BYTES;
@@ -29,7 +29,8 @@ pub struct Ancestor {
     pub pieces: Box<dyn Iterator<Item = Result<Bytes, Refusal>> + Send>,
 }
 
-type Ranges = Box<dyn Iterator<Item = Result<Option<Range>, Fault>> + Send>;
+/// Gives the next range, and is told whether it can wait for the disk. After [`Fault::NeedsDisk`] it gives the same one.
+type Ranges = Box<dyn FnMut(bool) -> Option<Result<Option<Range>, Fault>> + Send>;
 
 pub(super) struct Version {
     pub slot: u64,
@@ -51,12 +52,14 @@ pub(super) struct Version {
 impl Version {
     /// The version that these logged `sets` begin. It has the consumer discard any other that it has begun.
     /// `None` if there is nothing to give: the log lacks the start, or has not got as far as the consumer.
+    /// It reads the disk only if the consumer has begun the slot. A `reader` must have been told of the sets.
     pub fn logged(
         archive: &Archive,
         gate: &mut Gate,
         slot: u64,
         held: &Holdings,
         mut sets: Vec<ArchivedSet>,
+        reader: Option<SetReader>,
     ) -> Result<Option<Self>, Fault> {
         let logged = sets.len();
         ArchivedSet::keep_tiling(&mut sets, held.end);
@@ -90,8 +93,23 @@ impl Version {
         let logged_at = sets.first().map(|set| set.position);
         let (void_below, new_parent) =
             (held.void_below, held.parent_slot.filter(|_| held.void_below > 0));
-        let ranges = Box::new(archive.read_sets(sets).map(move |set| {
-            let (set, before) = (set?, running_root.0);
+        let reader = reader.unwrap_or_else(|| {
+            let reader = SetReader::new(archive);
+            reader.will_read(&sets);
+            reader
+        });
+        let mut sets = VecDeque::from(sets);
+        let ranges = Box::new(move |can_wait| {
+            let set = loop {
+                let read = reader.read(*sets.front()?, can_wait).map_err(Fault::from);
+                sets.pop_front_if(|_| !matches!(read, Err(Fault::NeedsDisk)));
+                match read {
+                    Ok(Some(set)) => break set,
+                    Ok(None) => {}
+                    Err(fault) => return Some(Err(fault)),
+                }
+            };
+            let before = running_root.0;
             let (mut range, root) =
                 (range_of(&set), running_root.push(set.chained_root(), set.root()));
             if let Some(before) = before.filter(|_| root != *set.root()) {
@@ -100,8 +118,8 @@ impl Version {
             if let Some(parent_slot) = new_parent.filter(|_| range.start >= void_below) {
                 (range.parent_slot, range.voids_earlier) = (parent_slot, range.start == void_below);
             }
-            Ok(Some(range))
-        }));
+            Some(Ok(Some(range)))
+        });
         let read = VecDeque::new();
         Ok(Some(Self {
             slot,
@@ -128,7 +146,7 @@ impl Version {
         let (mut start, mut chained_root) = (0, block.parent_id.clone());
         let (mut offset, mut read, mut batch_ends) = (0, BytesMut::new(), batch_ends.into_iter());
         let (mut sets, named) = (sets.into_iter().peekable(), block.clone());
-        let ranges = std::iter::from_fn(move || {
+        let ranges = move |_can_wait| {
             while read.len() < sets.peek()?.bytes as usize {
                 let cut_short = || Err(Refusal::Busy("a fetched block was cut short".into()));
                 match pieces.next().unwrap_or_else(cut_short) {
@@ -154,7 +172,7 @@ impl Version {
                 voids_earlier,
                 data: read.split_to(bytes as usize).freeze(),
             })))
-        });
+        };
         Self {
             slot,
             logged_at: None,
@@ -182,9 +200,9 @@ impl Version {
 
     /// Waits for the disk until it has a batch, or so many sets.
     pub fn read_batch(&mut self, most_sets: usize) {
-        let mut bytes = 0;
+        let mut bytes = if self.has_read() { BATCH_BYTES } else { 0 };
         while bytes < BATCH_BYTES && self.read.len() < most_sets {
-            let Some(next) = self.ranges.next() else { break };
+            let Some(next) = (self.ranges)(true) else { break };
             bytes += if let Ok(Some(range)) = &next { range.data.len() } else { BATCH_BYTES };
             self.read.push_back(next);
         }
@@ -195,9 +213,22 @@ impl Version {
         !self.read.is_empty()
     }
 
-    /// Offers the next range, or else the block. Returns whether there is more. It may wait for the disk.
-    pub fn advance(&mut self, gate: &mut Gate, now: Duration) -> Result<bool, Fault> {
-        let next = self.read.pop_front().or_else(|| self.ranges.next());
+    /// Offers the next range, or else the block. Returns whether there is more. Unless it `can_wait` for
+    /// the disk, its only fault is [`Fault::NeedsDisk`], and any other is kept for a call that can.
+    pub fn advance(
+        &mut self,
+        gate: &mut Gate,
+        can_wait: bool,
+        now: Duration,
+    ) -> Result<bool, Fault> {
+        let next = match self.read.pop_front().or_else(|| (self.ranges)(can_wait)) {
+            Some(Err(Fault::NeedsDisk)) => return Err(Fault::NeedsDisk),
+            Some(Err(fault)) if !can_wait => {
+                self.read.push_front(Err(fault));
+                return Err(Fault::NeedsDisk);
+            }
+            next => next,
+        };
         self.is_starved = matches!(next, Some(Ok(None)));
         let offer_block =
             if self.is_fetched { Gate::offer_unlogged_block } else { Gate::offer_block };

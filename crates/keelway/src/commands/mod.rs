@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 mod bench;
+mod burst;
 mod chain;
 mod completions;
 mod control;

@@ -45,7 +45,7 @@ impl FollowPrinter {
 
     /// Lets go of the begun slots below this one, since no event will end them.
     pub fn forget_below(&mut self, slot: u64) {
-        self.0.open_slots.retain(|&open, _| open >= slot);
+        self.0.block_hashes.forget_below(slot);
     }
 
     fn print_missing(&self, missing: Missing, out: &mut impl Write) -> io::Result<()> {

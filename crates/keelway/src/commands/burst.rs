@@ -1,0 +1,40 @@
+//! Takes a stream's batches together during a burst, so that the printer can hash their ranges side by side.
+
+use futures_util::FutureExt;
+use keelway_client::Error;
+use keelway_client::proto::MOST_LANES;
+
+/// A node's batch has at most four ranges of the usual size. One with fewer is the last that it had.
+const EVENTS_IN_FULL_BATCH: usize = 3;
+
+/// Waits for one batch, and adds those that have come behind it. They come before the error, if there is one.
+pub async fn read<B>(
+    mut next: impl AsyncFnMut() -> Result<B, Error>,
+    count_events: impl Fn(&B) -> usize,
+) -> (Vec<B>, Result<(), Error>) {
+    let (mut batches, mut events, mut read) = (Vec::new(), 0, Some(next().await));
+    while let Some(Ok(batch)) = read.take_if(|it| it.is_ok()) {
+        let count = count_events(&batch);
+        events += count;
+        batches.push(batch);
+        if count >= EVENTS_IN_FULL_BATCH && events < MOST_LANES {
+            read = next().now_or_never();
+        }
+    }
+    (batches, read.transpose().map(drop))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_burst_ends_when_it_fills_the_lanes_at_a_short_batch_and_at_an_error() {
+        let mut sizes = [4, 4, 4, 4, 4, 1, 4].into_iter();
+        let mut next = async || sizes.next().ok_or(Error::Disconnected("gone".into()));
+        for (batches, is_ok) in [(&[4, 4, 4, 4][..], true), (&[4, 1], true), (&[4], false)] {
+            let (got, outcome) = read(&mut next, |&size| size).await;
+            assert_eq!((&got[..], outcome.is_ok()), (batches, is_ok));
+        }
+    }
+}

@@ -407,7 +407,12 @@ impl Subscription {
                     Err(Fault::Overtaken) => break,
                     taken => _ = taken?.then(|| self.lookahead.records.pop_front()),
                 }
-                if batch.is_full() || self.tracer.has_work(&self.cursor) {
+                // Only an ending gives the tracer work, and asking takes a walk of the cursor's runs.
+                let is_range = matches!(
+                    record,
+                    Record::Event { event: keelway_types::Event::Range { .. }, .. }
+                );
+                if batch.is_full() || !is_range && self.tracer.has_work(&self.cursor) {
                     return Ok(false);
                 }
             }

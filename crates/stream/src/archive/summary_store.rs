@@ -270,6 +270,8 @@ struct Follower {
     /// Where to read on from. `None` before the first read, and once a trim has overtaken it.
     next: Option<Position>,
     unclosed: BTreeMap<u64, Row>,
+    /// The size of the proofs that each of those rows holds, if any.
+    proof_bytes: BTreeMap<u64, usize>,
     /// The slots whose late records are being read. Their earlier ones are summed up already.
     late: BTreeMap<u64, Row>,
     /// Slots that were closed before the next record.
@@ -304,6 +306,7 @@ impl Follower {
             leader_of,
             next: None,
             unclosed: BTreeMap::new(),
+            proof_bytes: BTreeMap::new(),
             late: BTreeMap::new(),
             closed: SlotSet::default(),
             summed_up_to,
@@ -368,6 +371,7 @@ impl Follower {
         let headless = begun.filter(|&slot| !snapshot.closed.contains(slot));
         self.unclosed = headless.map(|slot| (slot, Row::headless(start))).collect();
         (self.closed, self.late) = (snapshot.closed, BTreeMap::new());
+        self.proof_bytes.clear();
         Ok(start)
     }
 
@@ -386,7 +390,11 @@ impl Follower {
                 // No look-up by slot finds a gap in the main log, so it can't wait.
                 self.add(&Key::Gap(start..end), Bytes::new(), Duration::ZERO, position.segment());
             }
-            (None, _) => self.unclosed.values_mut().for_each(|row| row.note(position, record)),
+            // No other record changes a summary, and a window of many seats has 21,000 rows.
+            (None, Record::Event { event: Event::Restart | Event::Overload { .. }, .. }) => {
+                self.unclosed.values_mut().for_each(|row| row.note(position, record));
+            }
+            (None, _) => {}
         }
     }
 
@@ -408,9 +416,8 @@ impl Follower {
             row.note(at, record);
             return Some((key, row));
         }
-        let held =
-            self.unclosed.values().filter_map(Row::latest).map(|it| it.summary.proof_bytes());
-        let has_room_for_proof = is_conflict && held.sum::<usize>() < MOST_EARLY_PROOF_BYTES;
+        let has_room_for_proof =
+            is_conflict && self.proof_bytes.values().sum::<usize>() < MOST_EARLY_PROOF_BYTES;
         let row = self.unclosed.entry(slot).or_insert_with(Row::without_sets);
         let known_kinds = row.latest().map_or(0, |latest| latest.proofs.len());
         row.note(at, record);
@@ -418,8 +425,10 @@ impl Follower {
             && has_room_for_proof
         {
             latest.read_proofs(&self.log, MOST_PROOF_BYTES);
+            self.proof_bytes.insert(slot, latest.summary.proof_bytes());
         }
         matches!(record, Record::Closed { .. }).then_some(())?;
+        self.proof_bytes.remove(&slot);
         // A `parent_root` can follow, and must not start a row that never ends.
         self.closed.insert(slot);
         self.closed.fill_holes_below(self.closed.start_of_newest_runs(MOST_CLOSED_RUNS));

@@ -25,7 +25,8 @@ const SHORT_PART_BYTES: usize = 128;
 #[derive(Default)]
 pub(crate) struct CursorWriter {
     bytes: Vec<u8>,
-    text: String,
+    /// ASCII. A `String` can't be patched in place as quickly.
+    text: Vec<u8>,
     open_start: usize,
     /// Each open slot in order, and where it starts in `bytes`.
     slot_starts: Vec<(u64, usize)>,
@@ -51,8 +52,10 @@ impl CursorWriter {
         let kept_groups = kept_bytes / GROUP_BYTES;
         self.text.truncate(text_offset(kept_groups));
         let stale = &self.bytes[kept_groups * GROUP_BYTES..];
-        BASE64_URL_SAFE_NO_PAD.encode_string(stale, &mut self.text);
-        &self.text
+        let kept = self.text.len();
+        self.text.resize(kept + (4 * stale.len()).div_ceil(GROUP_BYTES), 0);
+        BASE64_URL_SAFE_NO_PAD.encode_slice(stale, &mut self.text[kept..]).expect("it has room");
+        str::from_utf8(&self.text).expect("base64 is ASCII")
     }
 
     /// Updates the place in the log and the slot that has moved. Returns false if that is not enough.
@@ -79,16 +82,15 @@ impl CursorWriter {
         self.bytes[start..end].copy_from_slice(new);
         let (first, past) = (start / GROUP_BYTES, end.div_ceil(GROUP_BYTES));
         let groups = &self.bytes[first * GROUP_BYTES..past * GROUP_BYTES];
-        let length = BASE64_URL_SAFE_NO_PAD.encode_slice(groups, &mut buffer).expect("it is short");
-        let text = str::from_utf8(&buffer[..length]).expect("base64 is ASCII");
-        self.text.replace_range(text_offset(first)..text_offset(past), text);
+        let text = &mut self.text[text_offset(first)..text_offset(past)];
+        BASE64_URL_SAFE_NO_PAD.encode_slice(groups, text).expect("it has room");
         true
     }
 
     fn write_place_and_open_slots(&mut self, cursor: &Cursor) {
         self.bytes.clear();
         self.slot_starts.clear();
-        PREFIX.clone_into(&mut self.text);
+        PREFIX.as_bytes().clone_into(&mut self.text);
         self.append(cursor.place());
         self.open_start = self.bytes.len();
         self.append(cursor.open.len());

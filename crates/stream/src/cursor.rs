@@ -267,9 +267,13 @@ impl Cursor {
     /// round. A limit that allowed for that at all times would make every cursor long, however few slots are skipped.
     fn most_of(&self, runs: impl DoubleEndedIterator<Item = RangeInclusive<u64>>) -> usize {
         let mut ends = runs.rev().map(|run| *run.end()).peekable();
-        let window = self.slot_length.scale_slots(WINDOW_SLOTS);
-        let first = ends.peek().map_or(0, |newest| newest.saturating_sub(window));
+        let first = ends.peek().map_or(0, |&newest| self.window_before(newest));
         ends.take_while(|&end| end >= first).count().max(self.scaled(MOST_RUNS))
+    }
+
+    /// The first slot of the default window that ends in this one.
+    fn window_before(&self, slot: u64) -> u64 {
+        slot.saturating_sub(self.slot_length.scale_slots(WINDOW_SLOTS))
     }
 
     fn stay_small(&mut self) {

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use keelway_ancestry::SlotSet;
 use keelway_proto::runs::{self, Runs};
 
-use super::Cursor;
+use super::{Cursor, MOST_RUNS};
 
 /// Past this many, runs are joined. A block between them then counts as news if a log gets it after the start.
 const MOST_LACKED_RUNS: usize = 32;
@@ -30,6 +30,9 @@ pub(super) struct Blockless {
 impl Cursor {
     /// Notes that the consumer was told how these slots ended, and whether a block may still come.
     pub(crate) fn note_told(&mut self, slots: RangeInclusive<u64>, may_come_late: bool) {
+        if !may_come_late && self.is_unchanged_by_block_in(&slots) {
+            return;
+        }
         let most_runs = self.most_of(self.blockless.slots.iter().cloned().chain([slots.clone()]));
         let Blockless { slots: blockless, before_start, lacked_at_start, .. } =
             &mut *self.blockless;
@@ -44,6 +47,18 @@ impl Cursor {
         while let Some(lowest) = runs::pop_beyond(blockless, most_runs) {
             self.ancestry.distrust_below(lowest.end().saturating_add(1));
         }
+    }
+
+    /// Nearly every block leaves these lists alone, and their text can then be kept.
+    fn is_unchanged_by_block_in(&self, slots: &RangeInclusive<u64>) -> bool {
+        let Blockless { slots: blockless, before_start, lacked_at_start, .. } = &*self.blockless;
+        let (most, first) = (self.scaled(MOST_RUNS), self.window_before(*slots.end()));
+        let has_room = blockless.len() <= most || blockless.iter().nth(1).is_some_and(|run| *run.end() >= first);
+        has_room
+            && before_start.len() <= most
+            && !blockless.overlaps(slots)
+            && !before_start.overlaps(slots)
+            && lacked_at_start.last().is_none_or(|last| last < *slots.start())
     }
 
     /// Whether a lower slot is known to have been led: it has ended, and not in a gap or an expiry.

@@ -15,6 +15,8 @@ use super::Cursor;
 
 /// A third of a default window's leaders could name 56 parents. The log answers each with a block or a gap.
 pub(super) const MOST_DEBTS: usize = 128;
+/// With more debts than this, only some endings sweep them.
+const DEBTS_SWEPT_PER_EVENT: usize = 8;
 /// A gap for trimmed slots leaves out this many runs of the newest unseen ones for each seat, so it has few pieces.
 const MOST_SPARED_HOLES: usize = 64;
 /// Four times the slots that a default window admits ahead of its tip.
@@ -106,12 +108,16 @@ impl Cursor {
     }
 
     pub(super) fn limit_debts(&mut self) {
+        // No release reads more than twice as many back from a text. That is over a third of any default window.
+        let (debts, most) = (self.ancestry.owed().len(), self.scaled(MOST_DEBTS).min(2 * MOST_DEBTS));
+        // A sweep searches under each debt. One that it would drop owes nothing, and so can wait.
+        if debts <= most && !self.next_seq.is_multiple_of(1 + (debts / DEBTS_SWEPT_PER_EVENT) as u64) {
+            return;
+        }
         // One leader may have signed far ahead, so the chain's place is taken from below the newest run.
         let newest = self.ancestry.ended().runs().rev().take(2).map(|run| *run.end()).min();
         let stale_below =
             newest.unwrap_or(0).saturating_sub(self.slot_length.slots_in(LONGEST_WAIT));
-        // No release reads more than twice as many back from a text. That is over a third of any default window.
-        let most = self.scaled(MOST_DEBTS).min(2 * MOST_DEBTS);
         self.ancestry.limit_debts(most, stale_below);
     }
 

@@ -60,16 +60,24 @@ impl Cursor {
         (self.chain_version, self.mark, self.next_seq, self.unix_us, self.from_slot, self.backlog)
     }
 
+    /// The runs of slots that ended without a block. They can be most of the text, and seldom change.
+    pub(super) fn blockless_runs(&self) -> Vec<u8> {
+        let runs = RunsOf(|| self.blockless.slots.iter().cloned());
+        postcard::to_extend(&runs, Vec::new()).expect("every length is known")
+    }
+
     /// Adds what the text has after the open slots.
-    pub(super) fn append_endings(&self, bytes: Vec<u8>) -> Vec<u8> {
+    pub(super) fn append_endings(&self, bytes: Vec<u8>, blockless_runs: &[u8]) -> Vec<u8> {
         let (chain, blockless) = (&self.ancestry, &self.blockless);
-        let debts = |test: &dyn Fn(u64, Debt) -> bool| {
-            let slots = chain.owed().filter(|&(slot, debt)| test(slot, debt));
-            Vec::from_iter(slots.map(|(slot, _)| slot..=slot))
-        };
-        let (owed, timed) = (debts(&|_, _| true), debts(&|_, debt| debt.since.is_some()));
-        let disputed =
-            debts(&|slot, debt| debt.wanted == Wanted::Another && !chain.ended().contains(slot));
+        let (mut owed, mut timed, mut disputed) = (Vec::new(), Vec::new(), Vec::new());
+        let mut ended = chain.ended().runs().peekable();
+        for (slot, debt) in chain.owed() {
+            while ended.next_if(|run| *run.end() < slot).is_some() {}
+            let has_ended = ended.peek().is_some_and(|run| run.contains(&slot));
+            owed.push(slot..=slot);
+            timed.extend(debt.since.map(|_| slot..=slot));
+            disputed.extend((debt.wanted == Wanted::Another && !has_ended).then_some(slot..=slot));
+        }
         let parts = (
             (RunsOf(|| self.closed.runs()), RunsOf(|| chain.ended().runs()), &*self.conflicts),
             // The owed slots. A stored cursor may end before this part.
@@ -79,9 +87,12 @@ impl Cursor {
                 RunsOf(|| timed.iter().cloned()),
                 RunsOf(|| self.unavailable.runs()),
             ),
-            // The slots that ended without a block. A stored cursor may end before this part too.
+        );
+        let mut bytes = postcard::to_extend(&parts, bytes).expect("every length is known");
+        // The slots that ended without a block. A stored cursor may end before this part too.
+        bytes.extend_from_slice(blockless_runs);
+        let parts = (
             (
-                RunsOf(|| blockless.slots.iter().cloned()),
                 chain.forgotten_below(),
                 blockless.has_left_a_log,
                 RunsOf(|| blockless.before_start.iter().cloned()),
@@ -118,20 +129,22 @@ impl Cursor {
     }
 
     /// Whether anything that [`Self::append_endings`] writes may have changed since the last call.
-    pub(super) fn take_endings_change(&mut self) -> bool {
+    /// The second answer is for [`Self::blockless_runs`] alone.
+    pub(super) fn take_endings_change(&mut self) -> (bool, bool) {
+        let blockless = self.blockless.take_change();
         let changes = [
             self.closed.take_change(),
             self.ancestry.take_change(),
             self.conflicts.take_change(),
             self.owed_from.take_change(),
             self.unavailable.take_change(),
-            self.blockless.take_change(),
+            blockless,
             self.moves.take_change(),
             self.refused.take_change(),
             self.leaders.take_change(),
             self.chains.take_change(),
         ];
-        changes.iter().any(|&change| change != Change::Nothing)
+        (changes.iter().any(|&change| change != Change::Nothing), blockless != Change::Nothing)
     }
 
     fn decode(text: &str) -> Option<Self> {

@@ -31,18 +31,28 @@ pub(crate) struct CursorWriter {
     /// Each open slot in order, and where it starts in `bytes`.
     slot_starts: Vec<(u64, usize)>,
     endings_start: usize,
+    /// What follows the open slots, and the longest part of that. Each is kept until it changes.
+    endings: Vec<u8>,
+    blockless_runs: Vec<u8>,
 }
 
 impl CursorWriter {
     pub fn text_of(&mut self, cursor: &mut Cursor) -> &str {
-        let (open_change, endings_changed) =
+        let (open_change, (endings_changed, blockless_changed)) =
             (cursor.open.take_change(), cursor.take_endings_change());
+        if blockless_changed {
+            self.blockless_runs = cursor.blockless_runs();
+        }
+        if endings_changed {
+            self.endings.clear();
+            self.endings = cursor.append_endings(std::mem::take(&mut self.endings), &self.blockless_runs);
+        }
         let kept_bytes = if !self.patch(cursor, open_change) {
             self.write_place_and_open_slots(cursor);
-            self.write_endings(cursor);
+            self.write_endings();
             0
         } else if endings_changed {
-            self.write_endings(cursor);
+            self.write_endings();
             self.endings_start
         } else {
             self.bytes.truncate(self.bytes.len() - CHECKSUM_BYTES);
@@ -101,9 +111,9 @@ impl CursorWriter {
         self.endings_start = self.bytes.len();
     }
 
-    fn write_endings(&mut self, cursor: &Cursor) {
+    fn write_endings(&mut self) {
         self.bytes.truncate(self.endings_start);
-        self.bytes = cursor.append_endings(std::mem::take(&mut self.bytes));
+        self.bytes.extend_from_slice(&self.endings);
     }
 
     fn append(&mut self, part: impl Serialize) {

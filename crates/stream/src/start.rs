@@ -199,9 +199,17 @@ pub(crate) fn past_trim(
     if if_too_old == IfTooOld::Refuse && !cursor.is_in_head_start(trimmed.next_seq) {
         return Err(Fault::lacking_before(log, oldest));
     }
+    let is_cut_short = trimmed.open.runs().flatten().any(|slot| !cursor.is_over(slot));
     cursor.skip_slots_before(&trimmed, tip);
-    if if_too_old != IfTooOld::Refuse && cursor.lacks_slots_before(&trimmed) {
-        cursor.skip_slots_before(&oldest_lasting(log, 0)?.1, tip);
+    if if_too_old != IfTooOld::Refuse {
+        // The next oldest blocks would go the same way. A follower skips by the same rule.
+        let lacks_slots = cursor.lacks_slots_before(&trimmed);
+        if lacks_slots || is_cut_short {
+            let (_, lasting) = oldest_lasting(log, 0)?;
+            if lacks_slots || (1..=lasting.next_seq).contains(&least_seq) {
+                cursor.skip_slots_before(&lasting, tip);
+            }
+        }
     }
     seek_seq(log, least_seq.max(trimmed.next_seq), cursor)
 }

@@ -53,7 +53,8 @@ impl Cursor {
     fn is_unchanged_by_block_in(&self, slots: &RangeInclusive<u64>) -> bool {
         let Blockless { slots: blockless, before_start, lacked_at_start, .. } = &*self.blockless;
         let (most, first) = (self.scaled(MOST_RUNS), self.window_before(*slots.end()));
-        let has_room = blockless.len() <= most || blockless.iter().nth(1).is_some_and(|run| *run.end() >= first);
+        let has_room = blockless.len() <= most
+            || blockless.iter().nth(1).is_some_and(|run| *run.end() >= first);
         has_room
             && before_start.len() <= most
             && !blockless.overlaps(slots)

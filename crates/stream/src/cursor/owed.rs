@@ -109,9 +109,12 @@ impl Cursor {
 
     pub(super) fn limit_debts(&mut self) {
         // No release reads more than twice as many back from a text. That is over a third of any default window.
-        let (debts, most) = (self.ancestry.owed().len(), self.scaled(MOST_DEBTS).min(2 * MOST_DEBTS));
+        let (debts, most) =
+            (self.ancestry.owed().len(), self.scaled(MOST_DEBTS).min(2 * MOST_DEBTS));
         // A sweep searches under each debt. One that it would drop owes nothing, and so can wait.
-        if debts <= most && !self.next_seq.is_multiple_of(1 + (debts / DEBTS_SWEPT_PER_EVENT) as u64) {
+        if debts <= most
+            && !self.next_seq.is_multiple_of(1 + (debts / DEBTS_SWEPT_PER_EVENT) as u64)
+        {
             return;
         }
         // One leader may have signed far ahead, so the chain's place is taken from below the newest run.
@@ -329,7 +332,7 @@ impl Cursor {
         holes
     }
 
-    pub(super) fn is_over(&self, slot: u64) -> bool {
+    pub(crate) fn is_over(&self, slot: u64) -> bool {
         slot < self.from_slot
             || (self.ancestry.ended().contains(slot) && !self.open.contains_key(&slot))
     }

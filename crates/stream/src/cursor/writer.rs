@@ -45,7 +45,8 @@ impl CursorWriter {
         }
         if endings_changed {
             self.endings.clear();
-            self.endings = cursor.append_endings(std::mem::take(&mut self.endings), &self.blockless_runs);
+            self.endings =
+                cursor.append_endings(std::mem::take(&mut self.endings), &self.blockless_runs);
         }
         let kept_bytes = if !self.patch(cursor, open_change) {
             self.write_place_and_open_slots(cursor);

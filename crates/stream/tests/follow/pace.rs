@@ -34,6 +34,32 @@ struct Run {
     sets_read: usize,
     /// The steps after which it lacked the newest range.
     late_steps: usize,
+    subscriber: Option<Subscriber>,
+}
+
+/// Reads as much in each step as the follower.
+struct Subscriber {
+    subscription: Subscription,
+    credit: f64,
+    /// Those of its blocks.
+    slots: Vec<u64>,
+}
+
+impl Subscriber {
+    fn read(&mut self, sets: f64) {
+        self.credit = self.credit.min(0.0) + sets;
+        while self.credit > 0.0
+            && let Some(batch) = self.subscription.poll().unwrap()
+        {
+            for event in batch.events {
+                match event.kind {
+                    Some(Kind::Range(_)) => self.credit -= 1.0,
+                    Some(Kind::Block(block)) => self.slots.push(block.slot),
+                    _ => {}
+                }
+            }
+        }
+    }
 }
 
 impl Run {
@@ -57,6 +83,7 @@ impl Run {
             credit: 0.0,
             sets_read: 0,
             late_steps: 0,
+            subscriber: None,
         };
         run.grow(blocks, 0.0);
         run.late_steps = 0;
@@ -92,6 +119,7 @@ impl Run {
 
     fn read(&mut self, sets: f64) {
         self.now += SET_TIME;
+        self.subscriber.iter_mut().for_each(|it| it.read(sets));
         self.credit = self.credit.min(0.0) + sets;
         while self.credit > 0.0
             && let Some(batch) = self.next_batch()
@@ -216,6 +244,26 @@ fn a_follower_that_the_trimming_has_overtaken_finishes_as_many_blocks_as_a_subsc
         (0..1000).for_each(|_| run.read(100.0));
         assert!(run.consumer.blocks.len() > 40);
         assert!(run.consumer.blocks.keys().all(|block| had.contains_key(block)));
+    }
+}
+
+/// Bug 9025.
+#[test]
+fn a_slow_follower_gets_all_that_a_subscriber_gets_until_both_are_overtaken_and_then_no_fewer() {
+    // Without a head start, the subscriber would lose the next block to the next trim.
+    for (share, least_blocks) in [(0.3, 40), (0.5, 90)] {
+        let mut run = Run::on_log_of(16 << 20, 384 << 10, 0);
+        let subscription =
+            Subscription::open_with(run.node.log(), &Start::Slot(1), IfTooOld::Gap).unwrap();
+        run.subscriber = Some(Subscriber { subscription, credit: 0.0, slots: Vec::new() });
+        run.grow(200, share);
+        let slots = run.subscriber.take().unwrap().slots;
+        let unbroken = slots.iter().zip(&run.chain).take_while(|(slot, it)| **slot == it.0).count();
+        assert!(
+            unbroken < slots.len() && unbroken <= run.unbroken_blocks(),
+            "{unbroken} at {share}"
+        );
+        assert!((least_blocks..=run.consumer.blocks.len()).contains(&slots.len()), "{slots:?}");
     }
 }
 

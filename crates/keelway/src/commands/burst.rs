@@ -7,6 +7,20 @@ use keelway_client::proto::MOST_LANES;
 /// A node's batch has at most four ranges of the usual size. One with fewer is the last that it had.
 const EVENTS_IN_FULL_BATCH: usize = 3;
 
+/// Several bursts' worth. The system's default is 128 KiB.
+#[cfg(target_env = "gnu")]
+const KEPT_HEAP_BYTES: libc::c_int = 16 << 20;
+
+/// Has the allocator keep what one burst frees for the next. Fresh pages cost as much as reading the socket.
+#[cfg_attr(target_env = "gnu", expect(unsafe_code, reason = "no library has this call"))]
+pub fn keep_freed_memory() {
+    #[cfg(target_env = "gnu")]
+    for threshold in [libc::M_TRIM_THRESHOLD, libc::M_MMAP_THRESHOLD] {
+        // SAFETY: it takes only numbers.
+        unsafe { libc::mallopt(threshold, KEPT_HEAP_BYTES) };
+    }
+}
+
 /// Waits for one batch, and adds those that have come behind it. They come before the error, if there is one.
 pub async fn read<B>(
     mut next: impl AsyncFnMut() -> Result<B, Error>,

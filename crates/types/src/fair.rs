@@ -181,13 +181,8 @@ impl<T> FairQueue<T> {
 
     /// The slot whose turn it is, among those that `may_go`. End the turn with [`Self::note_turn`].
     pub fn next(&self, may_go: impl Fn(u64) -> bool) -> Option<u64> {
-        let rank = |lane: &Lane<T>| match self.is_shared_turn() {
-            true => lane.recent_service as f32,
-            false => lane.rank(),
-        };
-        let allowed = self.waiting().filter(|&(slot, _)| may_go(slot));
-        let ranked = allowed.map(|(slot, lane)| (slot, rank(lane)));
-        ranked.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
+        let due = |slot| may_go(slot).then_some(Duration::ZERO);
+        self.next_due(Duration::ZERO, due).map(|(_, slot)| slot)
     }
 
     /// The next turn and its time, where each slot may go from when it is `due`. A slot that has to
@@ -197,9 +192,21 @@ impl<T> FairQueue<T> {
         now: Duration,
         due: impl Fn(u64) -> Option<Duration>,
     ) -> Option<(Duration, u64)> {
-        let earliest = self.waiting().filter_map(|(slot, _)| due(slot)).min()?;
-        let slot = self.next(|slot| due(slot).is_some_and(|due| due <= earliest.max(now)))?;
-        Some((earliest, slot))
+        let (mut earliest, mut best) = (Duration::MAX, None);
+        for (slot, lane) in self.waiting() {
+            let rank = if self.is_shared_turn() { lane.recent_service as f32 } else { lane.rank() };
+            let is_beaten = |from| best.is_some_and(|(turn, _)| turn <= (from, rank));
+            // Asking when a slot is due costs the most, so it is left out where the answer can change nothing.
+            if !(earliest.is_zero() && is_beaten(now))
+                && let Some(due) = due(slot)
+            {
+                earliest = earliest.min(due);
+                if !is_beaten(due.max(now)) {
+                    best = Some(((due.max(now), rank), slot));
+                }
+            }
+        }
+        best.map(|(_, slot)| (earliest, slot))
     }
 
     /// Notes the work that a slot's turn took.
@@ -281,10 +288,10 @@ impl<T> FairQueue<T> {
         let recent = lane.map_or(0, |lane| lane.recent_cost).max(held);
         let cost = lane.map_or(0.0, Lane::cost_per_arrival);
         let open_part = (1.0 - cost / price / 2.0).clamp(0.25, 0.875);
-        let guaranteed = limit / self.payers.slot_length.scale(GUARANTEED_ONE_IN) as usize;
+        let guaranteed = || limit / self.payers.slot_length.scale(GUARANTEED_ONE_IN) as usize;
         held < limit.saturating_sub(all)
-            && (recent <= guaranteed
-                || ((all - exempt) as f32) < open_part * limit.saturating_sub(exempt) as f32)
+            && (((all - exempt) as f32) < open_part * limit.saturating_sub(exempt) as f32
+                || recent <= guaranteed())
     }
 
     /// The cost of all that waits.

@@ -5,6 +5,8 @@
 
 /// A page grows by this many rows, which bounds the unused room.
 const GROWTH_ROWS: usize = 4;
+/// The last rows of a page, which are searched first. Sets mostly come in order, so the others have left the cache.
+const RECENT_ROWS: usize = 8;
 
 /// A map from set index to `R`. Give `R` an alignment of 1 or 2, or its rows are padded.
 /// `PAGE_INDICES` of them share one sorted vector.
@@ -94,6 +96,11 @@ impl<R, const PAGE_INDICES: usize> SetTable<R, PAGE_INDICES> {
     fn locate(&self, index: u32) -> (usize, Result<usize, usize>) {
         let page = index as usize / PAGE_INDICES;
         let rows = self.pages.get(page).map_or(&[][..], Vec::as_slice);
-        (page, rows.binary_search_by_key(&index, |(other, _)| u32::from(*other)))
+        let index_of = |(other, _): &(u16, R)| u32::from(*other);
+        let recent = rows.len().saturating_sub(RECENT_ROWS);
+        let first =
+            if rows.get(recent).is_some_and(|it| index_of(it) <= index) { recent } else { 0 };
+        let place = rows[first..].binary_search_by_key(&index, index_of);
+        (page, place.map(|at| first + at).map_err(|at| first + at))
     }
 }

@@ -33,6 +33,9 @@ const MOST_PART: f32 = 0.875;
 const USUAL_COST: f32 = 512.0;
 /// A shortcut's packet adds at most this to the reports, since a batch must bring a quarter of its set.
 const MOST_REPORTED_BYTES: usize = 4 * CELL_BYTES;
+/// A review of the shares reads every account, with the owner locked. So for each so many accounts, one review
+/// is skipped. Sums over that many change slowly, and a slot is still judged by its own account as it is now.
+const ACCOUNTS_PER_REVIEW: usize = 8;
 
 impl Owner {
     /// Makes the gates for a batch of so many packets. Only those from the network that `may_wait` are put aside.
@@ -114,8 +117,15 @@ impl Owner {
 
     pub(super) fn review_shares(&mut self) {
         // Nobody asks while there is plenty.
-        if self.may_lack_time() || self.may_lack_room() {
-            self.shares = Shares::of(self.sets.spenders.values().map(|it| self.account(it.slot)));
+        if !self.may_lack_time() && !self.may_lack_room() {
+            self.reviews_to_skip = 0;
+        } else if self.reviews_to_skip > 0 {
+            self.reviews_to_skip -= 1;
+        } else {
+            let accounts =
+                Vec::from_iter(self.sets.spenders.values().map(|it| self.account(it.slot)));
+            self.shares = Shares::of(accounts.iter().copied());
+            self.reviews_to_skip = accounts.len() / ACCOUNTS_PER_REVIEW;
         }
     }
 

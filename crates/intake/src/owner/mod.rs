@@ -153,6 +153,7 @@ pub struct Owner {
     searches: SearchQueue,
     sockets: SocketBacklog,
     shares: Shares,
+    reviews_to_skip: usize,
     aside: Aside,
 }
 

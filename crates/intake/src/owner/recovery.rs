@@ -12,6 +12,8 @@ use crate::shard::{Rebuilt, Recoverable, shard_of};
 /// What one step recovers, during which its worker reads no packet: about 0.15 ms, and what the
 /// step's own fragments need in 32:32 sets.
 const LEAVES_PER_STEP: usize = 256;
+/// A slot's turn lasts for this much, which is one 32:32 set. Choosing a slot costs as much as a tiny set.
+const LEAVES_PER_TURN: usize = 64;
 pub(super) const LEAVES_PER_FRAGMENT: usize = 2;
 /// The leaves that a packet pays for. Others are recovered at a pace of about half a core.
 pub(super) const PRICE: usize = 8;
@@ -101,13 +103,17 @@ impl Owner {
         while leaves_left > 0
             && let Some((_, slot)) =
                 self.next_recovery(self.coming_bytes, now).filter(|it| it.0 <= now)
-            && let Some((leaves, (index, bytes))) = self.recoverable.pop_of(slot)
         {
+            let (mut leaves, before) = (0, keys.len());
+            while leaves < LEAVES_PER_TURN.min(leaves_left)
+                && let Some((more, (index, bytes))) = self.recoverable.pop_of(slot)
+            {
+                (leaves, self.coming_bytes) = (leaves + more, self.coming_bytes + bytes as usize);
+                keys.push(SetKey { slot, index });
+            }
             self.recoverable.note_turn(slot, leaves);
             self.recovery_pace.charge(usize::from(self.is_paced(slot)) * leaves * LEAF_BYTES, now);
-            self.coming_bytes += bytes as usize;
-            self.sets.count_with_workers(slot, 1);
-            keys.push(SetKey { slot, index });
+            self.sets.count_with_workers(slot, (keys.len() - before).cast_signed());
             leaves_left = leaves_left.saturating_sub(leaves);
         }
         keys

@@ -62,11 +62,6 @@ impl Header {
     }
 }
 
-/// Whether no consistent set holds both fragments.
-pub(crate) fn contradict(a: Fragment, b: Fragment) -> bool {
-    Common::of(a) != Common::of(b) || Header::of(a).contradicts(&Header::of(b))
-}
-
 /// Whether the fragments all have one root, and show that it is not the root of a consistent set.
 pub fn shows_bad_set(proof: &[Authentic]) -> bool {
     let Some((first, rest)) = proof.split_first() else { return false };

@@ -81,6 +81,38 @@ fn fragments_that_were_never_offered_complete_a_set_only_if_all_are_authentic() 
 }
 
 #[test]
+fn a_batch_with_all_the_data_proves_only_the_right_guess_and_only_a_true_surplus() {
+    let (mut rng, mut workspace) = (rng(4), Workspace::default());
+    for k in 2..=MAX_SHARDS {
+        let m = rng.random_range(2..=MAX_SHARDS);
+        let (plan, set) = (plan(k, m), honest(&plan(k, m)));
+        let (partial, right) = (gather(&set, [0]).unwrap(), plan.coding);
+        let mut recover = |coding, packets: &[Vec<u8>]| {
+            let parse = |packet| Hashed::new(Fragment::parse(packet, CHAIN).unwrap());
+            let hashed = Vec::from_iter(packets.iter().map(Vec::as_slice).map(parse));
+            partial.recover_as(coding, &hashed, &mut workspace).map(|it| it.payload().to_vec())
+        };
+        let shaped = |k, m| Coding { shape: keelway_fragment::Shape { k, m }, ..right };
+        let shifted = Coding { first_parity: right.first_parity + 1, ..right };
+        for count in [k, k + 1].map(usize::from) {
+            let new = &set.fragments[1..count];
+            assert_eq!(recover(right, new), Some(full_payload(&plan)), "{k}:{m}");
+            for wrong in
+                [shaped(k, m - 1), shaped(k - 1, m), shaped(k + 1, m), shaped(0, m), shifted]
+            {
+                assert_eq!(recover(wrong, new), None, "{k}:{m} as {wrong:?}");
+            }
+            for at in [5, 200, new[count - 2].len() - 1] {
+                let mut forged = new.to_vec();
+                forged[count - 2][at] ^= 1;
+                assert_eq!(recover(right, &forged), None, "{k}:{m}, byte {at}");
+            }
+        }
+        assert_eq!(recover(right, &set.fragments[1..usize::from(k) - 1]), None);
+    }
+}
+
+#[test]
 fn data_alone_proves_the_right_coding_and_no_other() {
     let (mut rng, mut workspace) = (rng(2), Workspace::default());
     for k in 1..=MAX_SHARDS {

@@ -39,6 +39,7 @@ pub(crate) use self::aside::{Chunk, PACKETS_PER_CHUNK};
 pub use self::backlog::Filling;
 use self::backlog::SocketBacklog;
 pub(crate) use self::host::Brought;
+pub(crate) use self::parity_ends::Landmark;
 pub(crate) use self::reports::Queued;
 use self::reports::Reports;
 use self::sets::Sets;

@@ -11,7 +11,7 @@ const MOST_OPEN_ENDS: usize = 1024;
 
 /// A set whose coding is known, with its index.
 #[derive(Clone, Copy)]
-pub(super) struct Landmark {
+pub(crate) struct Landmark {
     pub index: u32,
     pub coding: Coding,
 }

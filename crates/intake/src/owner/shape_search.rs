@@ -201,6 +201,7 @@ impl Owner {
                     shard.keep(key, Keep::UntilRecovered);
                     search.untried.clear();
                 } else if let Some(set) = shard.remove(key) {
+                    shard.changes.of(key.slot).spare += usize::from(rebuilt.set.coding().shape.m);
                     shard.finish_recovery(&set, Ok(rebuilt));
                     return Some(false);
                 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelway_fragment::{Coding, FragmentBuf, SetKey, Shape};
 
-use super::{Age, Keep, Shard};
+use super::{Age, Incomplete, Keep, Shard};
 use crate::owner::Queued;
 use crate::{Origin, Relayed};
 
@@ -114,6 +114,13 @@ impl Changes {
             self.slots.push(SlotChange { slot, ..SlotChange::default() });
         }
         &mut self.slots[at]
+    }
+
+    /// Charges what an incomplete set has gained or lost since it was last charged.
+    pub(super) fn recharge(&mut self, set: &mut Incomplete) {
+        let after = set.bytes();
+        let before = std::mem::replace(&mut set.charged_bytes, after);
+        self.charge(set.partial.key().slot, set.keep, before, after);
     }
 
     /// Notes that an incomplete set's bytes have changed. They are 0 before it opens, and after it has gone.

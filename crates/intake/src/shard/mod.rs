@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use foldhash::HashMap;
-use keelway_fragment::{Paged, PartialSet, SetKey};
+use keelway_fragment::{Paged, PartialSet, SetKey, Shape};
 use keelway_kernels::prefetch_value;
 use keelway_types::{MAX_SETS_PER_SLOT, Report, SetTable, Tag};
 
@@ -25,6 +25,7 @@ pub(crate) use self::incomplete::{Age, INCOMPLETE_OVERHEAD_BYTES, Incomplete, Ke
 pub(crate) use self::shortcut::Shortcut;
 use self::timers::QuietTimers;
 use crate::lock::{Mutex, MutexGuard, lock};
+use crate::owner::Landmark;
 
 /// Each further shard costs a large batch a few more turns at a lock.
 pub(crate) const SHARDS: usize = 8;
@@ -125,6 +126,8 @@ pub(crate) struct SlotCounts {
 pub(crate) struct SlotPart {
     pub rows: Rows,
     counts: Arc<SlotCounts>,
+    /// Its set that was recovered last. Leaders mostly repeat themselves.
+    landmark: Landmark,
 }
 
 #[derive(Default)]
@@ -146,7 +149,8 @@ pub(crate) struct Shard {
 
 impl Shard {
     pub fn add_slot(&mut self, slot: u64, counts: &Arc<SlotCounts>) {
-        let new = || SlotPart { rows: Rows::default(), counts: counts.clone() };
+        let landmark = Landmark::first(Shape::STANDARD);
+        let new = || SlotPart { rows: Rows::default(), counts: counts.clone(), landmark };
         self.slots.entry(slot).or_insert_with(new);
     }
 
@@ -168,7 +172,8 @@ impl Shard {
 
     /// Adds or replaces a row of a slot that was added. Returns false if that is past its limit of sets.
     pub fn put_row(&mut self, key: SetKey, row: Row) -> bool {
-        let SlotPart { rows, counts } = self.slots.get_mut(&key.slot).expect("the owner added it");
+        let SlotPart { rows, counts, .. } =
+            self.slots.get_mut(&key.slot).expect("the owner added it");
         let fits =
             rows.get(key.index).is_some() || counts.rows.fetch_add(1, Relaxed) <= MAX_SETS_PER_SLOT;
         if fits {
@@ -213,10 +218,9 @@ impl Shard {
 
     /// Brings the accounts up to date with what an incomplete set holds.
     pub fn recharge(&mut self, key: SetKey) {
-        let Some(set) = self.incomplete(key) else { return };
-        let after = set.bytes();
-        let (before, keep) = (std::mem::replace(&mut set.charged_bytes, after), set.keep);
-        self.changes.charge(key.slot, keep, before, after);
+        if let Some(set) = self.incomplete.get_mut(&key) {
+            self.changes.recharge(set);
+        }
     }
 
     /// Ends a set's collection for good, and hands over what it had.

@@ -3,9 +3,12 @@
 //! The usual way checks each proof, copies each fragment, and files it in its shard. The shortcut does
 //! none of that: the worker rebuilds the set from the batch, and the whole tree vouches for the new fragments.
 //!
-//! One forgery among them spoils the try. Each set therefore gets only one, and then goes the usual way.
+//! If the set would have only data, its coding is guessed from the slot's earlier sets. That spares most such
+//! sets a wait and a [search](crate::owner) for their shape.
+//!
+//! One forgery among them spoils the try, and so does a wrong guess. Each set therefore gets only one, and then goes the usual way.
 
-use keelway_fragment::{Fragment, Paged, PartialSet, SetKey, Shape};
+use keelway_fragment::{Coding, Fragment, Paged, PartialSet, SetKey, Shape};
 
 use super::{Incomplete, Rebuilt, Shard};
 use crate::worker::Receipt;
@@ -25,6 +28,15 @@ pub(crate) enum Shortcut {
 }
 
 impl Shard {
+    /// The coding that a set probably has, if its data positions are all those below `k`.
+    pub(crate) fn guess_coding(&self, key: SetKey, k: u8) -> Option<Coding> {
+        let (landmark, set) = (self.slots.get(&key.slot)?.landmark, self.incomplete.get(&key)?);
+        let shape = landmark.coding.shape;
+        let first_parity = set.parity_hint.or_else(|| landmark.extend_to(key.index))?;
+        (shape.k == k && shape.height() == set.partial.height())
+            .then_some(Coding { shape, first_parity })
+    }
+
     /// Lends a set to a worker that has `new` fragments, which seem to be all that it lacks for this
     /// `shape`. The worker must then call [`Shard::finish_shortcut`].
     pub(crate) fn begin_shortcut(
@@ -65,11 +77,11 @@ impl Shard {
             count(if is_held { Outcome::Duplicate } else { Outcome::Accepted });
             !is_held
         };
-        self.note_accepted(key, new.filter(is_new), wanted);
+        let mut set = self.remove(key).expect("it is incomplete");
+        self.changes.note_accepted(&mut set, new.filter(is_new), wanted);
         let (change, shape) = (self.changes.of(key.slot), whole.set.coding().shape);
         change.spare += usize::from(shape.m);
         change.coming_bytes += shape.capacity(false);
-        let set = self.remove(key).expect("it is incomplete");
         self.changes.codings.extend((!set.is_coding_told).then(|| (key, whole.set.coding())));
         self.finish_recovery(&set, Ok(whole));
         Some(set)

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use keelway_fragment::{Fragment, PartialSet, Positions, Root, Shape};
+use keelway_fragment::{Coding, Fragment, PartialSet, Positions, Root};
 
 use super::aside::Deferred;
 use super::bundle::{Arrival, Batch};
@@ -32,8 +32,8 @@ pub(super) enum Next {
 pub(super) struct Part {
     pub places: Range<usize>,
     pub next: Next,
-    /// The set, if these packets seem to complete it and its shard has lent it for that.
-    pub shortcut: Option<Box<PartialSet>>,
+    /// The set and its likely coding, if these packets seem to complete it and its shard has lent it for that.
+    pub shortcut: Option<(PartialSet, Coding)>,
 }
 
 /// What one round works on.
@@ -63,7 +63,7 @@ impl Plan<'_> {
     }
 
     /// Makes a part of the packets that were added since the last one.
-    fn end_part(&mut self, next: Next, shortcut: Option<Box<PartialSet>>) {
+    fn end_part(&mut self, next: Next, shortcut: Option<(PartialSet, Coding)>) {
         let places = self.parts.last().map_or(0, |last| last.places.end)..self.to_hash.len();
         if !places.is_empty() {
             self.parts.push(Part { places, next, shortcut });
@@ -77,27 +77,32 @@ struct Needs {
     expected: Positions,
     count: usize,
     /// From a held or a picked parity fragment. A forged one only makes others wait a round.
-    shape: Option<Shape>,
+    coding: Option<Coding>,
 }
 
 impl Needs {
     fn of(set: &PartialSet) -> Self {
-        let shape = set.coding().map(|coding| coding.shape);
-        Self { expected: set.held(), count: set.held().len(), shape }
+        Self { expected: set.held(), count: set.held().len(), coding: set.coding() }
     }
 
-    /// The shape, if the set will have k positions.
-    fn complete_shape(&self) -> Option<Shape> {
-        self.shape.filter(|shape| self.count >= shape.k.into())
+    /// The coding, if the set will have k positions.
+    fn complete_coding(&self) -> Option<Coding> {
+        self.coding.filter(|coding| self.count >= coding.shape.k.into())
+    }
+
+    /// `n`, if the set will have exactly the data positions `0..n`.
+    fn data_prefix(&self) -> Option<u8> {
+        let count = self.count as u8;
+        (self.coding.is_none() && self.expected.iter().eq(0..count)).then_some(count)
     }
 
     /// Says whether the fragment is probably needed, and if so counts on it.
     fn include(&mut self, fragment: Fragment<'_>) -> bool {
-        if self.complete_shape().is_some() || !self.expected.insert(fragment.position()) {
+        if self.complete_coding().is_some() || !self.expected.insert(fragment.position()) {
             return false;
         }
         self.count += 1;
-        self.shape = self.shape.or_else(|| fragment.coding().map(|coding| coding.shape));
+        self.coding = self.coding.or_else(|| fragment.coding());
         true
     }
 }
@@ -156,10 +161,12 @@ impl Worker {
                             &mut plan,
                             &mut self.counters,
                         );
-                        let shape = needs.complete_shape().filter(|_| gate.allows_shortcut);
-                        let lent = shape
-                            .and_then(|shape| shard.begin_shortcut(key, shape, needs.count - held));
-                        plan.end_part(Next::Compare(root), lent.map(Box::new));
+                        let new = needs.count - held;
+                        let guess = || shard.guess_coding(key, needs.data_prefix()?);
+                        let lent = (needs.complete_coding().or_else(guess))
+                            .filter(|_| gate.allows_shortcut)
+                            .and_then(|it| Some((shard.begin_shortcut(key, it.shape, new)?, it)));
+                        plan.end_part(Next::Compare(root), lent);
                         continue;
                     }
                     Standing::Unverified | Standing::MustWait

@@ -25,6 +25,30 @@ fn any_shapes_are_found_when_parity_follows_on() {
 }
 
 #[test]
+fn sets_like_their_slots_earlier_ones_are_recovered_without_waiting_to_go_quiet() {
+    let small = Shape { k: 3, m: 2 };
+    // The first sets of a slot must show each shard an unusual shape.
+    for (shape, shown, batch) in [(EVEN, 0, 32), (EVEN, 0, 1), (small, 64, 3)] {
+        let (sets, mut rig) = (block(9, &[shape; 80]), Rig::new());
+        sets[..shown].iter().for_each(|set| rig.send(set.data()));
+        for set in &sets[shown..] {
+            set.data().chunks(batch).for_each(|packets| rig.feed(packets, Load::Normal));
+        }
+        rig.assert_delivered(&sets);
+    }
+}
+
+#[test]
+fn a_set_that_begins_like_its_slots_earlier_ones_is_not_taken_for_one() {
+    let (small, longer, wider) = (Shape { k: 3, m: 2 }, Shape { k: 4, m: 2 }, Shape { k: 3, m: 4 });
+    let shapes = [&[small; 64][..], &[longer, small, wider, small]].concat();
+    let (sets, mut rig) = (block(9, &shapes), Rig::new());
+    sets.iter().flat_map(|set| set.data().chunks(3)).for_each(|packets| rig.send(packets));
+    rig.assert_delivered(&sets);
+    assert_eq!(rig.pipeline.counters().recoveries, 68);
+}
+
+#[test]
 fn a_prefix_is_never_taken_for_the_set() {
     let sets = block(9, &[Shape { k: 20, m: 40 }]);
     let mut rig = Rig::new();

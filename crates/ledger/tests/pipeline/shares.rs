@@ -295,7 +295,7 @@ fn duplicates_pay_for_relaying_too_but_can_not_be_saved_up() {
         rig.feed(&set.parity()[1..], Load::Normal);
         rig.pipeline.take_relayed().iter().map(|it| it.packets).sum::<usize>()
     });
-    assert_eq!(paid.collect::<Vec<_>>(), [33, 64, 33]);
+    assert_eq!(paid.collect::<Vec<_>>(), [32, 64, 32]);
 }
 
 #[test]

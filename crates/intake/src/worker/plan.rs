@@ -33,7 +33,7 @@ pub(super) struct Part {
     pub places: Range<usize>,
     pub next: Next,
     /// The set and its likely coding, if these packets seem to complete it and its shard has lent it for that.
-    pub shortcut: Option<(PartialSet, Coding)>,
+    pub shortcut: Option<Box<(PartialSet, Coding)>>,
 }
 
 /// What one round works on.
@@ -63,7 +63,7 @@ impl Plan<'_> {
     }
 
     /// Makes a part of the packets that were added since the last one.
-    fn end_part(&mut self, next: Next, shortcut: Option<(PartialSet, Coding)>) {
+    fn end_part(&mut self, next: Next, shortcut: Option<Box<(PartialSet, Coding)>>) {
         let places = self.parts.last().map_or(0, |last| last.places.end)..self.to_hash.len();
         if !places.is_empty() {
             self.parts.push(Part { places, next, shortcut });
@@ -166,7 +166,7 @@ impl Worker {
                         let lent = (needs.complete_coding().or_else(guess))
                             .filter(|_| gate.allows_shortcut)
                             .and_then(|it| Some((shard.begin_shortcut(key, it.shape, new)?, it)));
-                        plan.end_part(Next::Compare(root), lent);
+                        plan.end_part(Next::Compare(root), lent.map(Box::new));
                         continue;
                     }
                     Standing::Unverified | Standing::MustWait

@@ -12,8 +12,9 @@ use crate::shard::{Rebuilt, Recoverable, shard_of};
 /// What one step recovers, during which its worker reads no packet: about 0.15 ms, and what the
 /// step's own fragments need in 32:32 sets.
 const LEAVES_PER_STEP: usize = 256;
-/// A slot's turn lasts for this much, which is one 32:32 set. Choosing a slot costs as much as a tiny set.
-const LEAVES_PER_TURN: usize = 64;
+/// A slot's turn goes on until it has had this much, so a turn of tiny sets is no longer than one 32:32 set.
+/// Choosing a slot costs as much as recovering a tiny set.
+const LEAVES_PER_TURN: usize = 32;
 pub(super) const LEAVES_PER_FRAGMENT: usize = 2;
 /// The leaves that a packet pays for. Others are recovered at a pace of about half a core.
 pub(super) const PRICE: usize = 8;

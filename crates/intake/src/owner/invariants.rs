@@ -96,7 +96,7 @@ impl Owner {
         for (key, set) in shards.iter().flat_map(|shard| &shard.incomplete) {
             assert!(!set.touched && set.shortcut != Shortcut::Running, "{key:?} is with a worker");
             assert!(!set.has_urgent_news(), "the sequencer will not hear of {key:?}");
-            assert!(!set.timer_armed || timers.contains(key), "{key:?} has lost its timer");
+            assert!(set.timer.is_none() || timers.contains(key), "{key:?} has lost its timer");
             assert_eq!(set.is_announced, places.contains(&(key, &set.ticket)), "{key:?}");
             if set.partial.is_recoverable() {
                 assert!(turns.contains(&(key.slot, key.index)), "{key:?} will not be recovered");

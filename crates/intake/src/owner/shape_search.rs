@@ -174,7 +174,7 @@ impl Owner {
         let (key, open_end) = (SetKey { slot, index }, open_ends.get(index));
         let search = self.change_shard(shard_of(key), |shard| {
             // A set that has grown since will come back when it goes quiet again.
-            let set = shard.incomplete(key).filter(|set| !set.timer_armed)?;
+            let set = shard.incomplete(key).filter(|set| set.timer.is_none())?;
             let clues = Clues { k: set.partial.data_prefix()?, last_found, landmark };
             let fresh = (depth == Depth::Fresh).then_some(clues);
             let mut untried = std::mem::take(&mut set.untried);

@@ -6,6 +6,7 @@ use keelway_fragment::{Coding, Paged, PartialSet};
 use keelway_types::{CLAIM_BYTES, Claim, Report, Witnessed};
 
 use super::Shortcut;
+use super::timers::Quiet;
 use crate::owner::Queued;
 
 /// Charged for each incomplete set beside its fragments, which the sequencer's witnesses share. The last
@@ -33,7 +34,8 @@ pub(crate) struct Incomplete {
     pub is_reopened: bool,
     /// A batch of the host's has left it unfinished.
     pub is_submitted: bool,
-    pub timer_armed: bool,
+    /// The wait for which its timer was set, if it has one.
+    pub timer: Option<Quiet>,
     /// It has gone quiet before, so its fragments come far apart.
     pub is_slow: bool,
     pub shortcut: Shortcut,
@@ -76,7 +78,7 @@ impl Incomplete {
             touched: false,
             is_reopened: false,
             is_submitted: false,
-            timer_armed: false,
+            timer: None,
             is_slow: false,
             shortcut: Shortcut::Untried,
             parity_hint: None,

@@ -49,6 +49,19 @@ fn a_set_that_begins_like_its_slots_earlier_ones_is_not_taken_for_one() {
 }
 
 #[test]
+fn data_that_comes_slowly_is_not_searched_after_each_fragment() {
+    let (sets, mut rig) = (block(9, &[Shape { k: 30, m: 30 }]), Rig::new());
+    for fragment in sets[0].data().chunks(1) {
+        rig.feed(fragment, Load::Normal);
+        rig.pass(Duration::from_micros(500));
+    }
+    let tried = rig.pipeline.counters().failed_shape_tries;
+    assert!(tried <= 32, "{tried} tries, where the first fragment alone has 32 shapes");
+    rig.pass(Duration::from_micros(1500));
+    rig.assert_delivered(&sets);
+}
+
+#[test]
 fn a_prefix_is_never_taken_for_the_set() {
     let sets = block(9, &[Shape { k: 20, m: 40 }]);
     let mut rig = Rig::new();

@@ -202,9 +202,11 @@ fn bench_does_the_same_work_as_replay_in_every_run() {
     let mut runs = folder.lines(&["bench", "core", "in.pcap", "--runs", "2", "--json"]);
     runs.extend(folder.lines(&["bench", "core", "in.pcap", "--batch", "1", "--json"]));
     assert_eq!(runs.len(), 3);
-    for run in runs {
+    // Packet by packet, a set is recovered from its data before its first parity comes.
+    let singly = serde_json::json!({ "accepted": 14, "duplicate": 10, "malformed": 1 });
+    for (run, outcomes) in runs.iter().zip([&summary["outcomes"], &summary["outcomes"], &singly]) {
         assert_eq!((&run["packets"], &run["sets"]), (&25.into(), &3.into()));
-        assert_eq!(run["outcomes"], summary["outcomes"]);
+        assert_eq!(run["outcomes"], *outcomes);
         assert!(run["ns_per_packet"].as_f64().unwrap() > 0.0);
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keelway_api::proto::NotFound;
 use keelway_api::{FetchedBlock, Refusal, Turn, WaitingBlock, proto};
@@ -43,7 +44,14 @@ pub async fn find(
 ) -> Result<WaitingBlock, Refusal> {
     node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
     node.core.require_leaders().map_err(Refusal::CatchingUp)?;
-    find_anywhere(node, Wanted { block: (slot, id), if_gone: Refusal::NotFound }, None, turn).await
+    find_anywhere(
+        node,
+        Wanted { block: (slot, id), if_gone: Refusal::NotFound },
+        None,
+        turn,
+        &mut Report::default(),
+    )
+    .await
 }
 
 /// Asks the log, and then every peer for what it and a `begun` draft lack. This is how an ancestor is found too.
@@ -52,9 +60,9 @@ pub async fn find_anywhere(
     wanted: Wanted,
     begun: Option<Arc<Draft>>,
     turn: &Turn,
+    report: &mut Report,
 ) -> Result<WaitingBlock, Refusal> {
-    let mut report = Report::default();
-    match find_within(node, wanted, Plan::ANYWHERE, begun, turn, &mut report).await {
+    match find_within(node, wanted, Plan::ANYWHERE, begun, turn, report).await {
         Err(Refusal::NotFound(_)) if report.is_cut_off => Err(cut_off(node)),
         found => found,
     }
@@ -126,7 +134,7 @@ pub async fn find_within(
         None => run(Queue::Host, move || drafts.read_log((slot, id))).await,
     };
     let folder = core.settings.data_dir.display().to_string();
-    let Found { parent_slot, parent_id, id, alpenglow, bytes, batch_ends, sets, parts } =
+    let found =
         found.map_err(|unfound| match unfound {
             _ if core.is_stopping() => Refusal::Stopping,
             Unfound::Missing | Unfound::DamagedLog(_) if report.is_unfinished => Refusal::Busy(
@@ -145,12 +153,21 @@ pub async fn find_within(
                 Refusal::Busy(format!("can't keep a fetched block in {folder}: {error}"))
             }
         })?;
+    let next = move |reading| next_piece(wanted, reading);
+    Ok(waiting(slot, found, |parts| stream::try_unfold((node.clone(), parts), next).boxed()))
+}
+
+/// The block as the API takes it.
+pub fn waiting<P>(
+    slot: u64,
+    found: Found<P>,
+    read: impl FnOnce(P) -> BoxStream<'static, Result<Bytes, Refusal>>,
+) -> WaitingBlock {
+    let Found { parent_slot, parent_id, id, alpenglow, bytes, batch_ends, sets, parts } = found;
     let (id, parent_id) = (id.to_vec().into(), parent_id.to_vec().into());
     let alpenglow = alpenglow.map(keelway_stream::alpenglow_of);
     let block = proto::Block { slot, id, parent_slot, parent_id, bytes: bytes.into(), alpenglow };
-    let next = move |reading| next_piece(wanted, reading);
-    let pieces = stream::try_unfold((node.clone(), parts), next).boxed();
-    Ok(WaitingBlock { block, batch_ends, sets, conflict: None, pieces })
+    WaitingBlock { block, batch_ends, sets, conflict: None, pieces: read(parts) }
 }
 
 type Reading = (NodeHandle, Parts);

@@ -1,12 +1,13 @@
 //! `Follow` on a running node, and how it gets the ancestors that a follower lacks.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, StreamExt, stream};
 use keelway_api::proto::{BlockName, Inventory};
 use keelway_api::{Follower, Refusal, Turn, WaitingBlock};
 use keelway_pool::{Queue, run};
+use keelway_repair::net::Searched;
 use keelway_stream::has_room_for_old_block;
 use keelway_transfer::{Plan, Report};
 
@@ -35,18 +36,28 @@ pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
 /// Returns the block only if the log can't take it. Otherwise it has the block logged, so that
 /// the follower gets it from there once it is durable.
 pub async fn find_ancestor(node: NodeHandle, block: BlockName) -> Option<WaitingBlock> {
-    let CannotLog = log_ancestor(&node, block).await?;
-    search(&node, block).await
+    if let Some(found) = at_hand(&node, block).await {
+        return Some(found);
+    }
+    let CannotLog { lacks_room } = log_ancestor(&node, block).await?;
+    search(&node, block, lacks_room).await
+}
+
+async fn at_hand(node: &NodeHandle, block: BlockName) -> Option<WaitingBlock> {
+    let found = node.cluster.ancestor_at_hand(block).await?;
+    Some(fetch::waiting(block.0, found, |bytes| stream::iter([Ok(bytes)]).boxed()))
 }
 
 /// The block's slot is trimmed or about to be, has a conflict, or has another version.
-pub struct CannotLog;
+pub struct CannotLog {
+    lacks_room: bool,
+}
 
 /// Looks once for the block, and logs it if it is found.
 pub async fn log_ancestor(node: &NodeHandle, (slot, id): BlockName) -> Option<CannotLog> {
     let way = way_into_log(node, (slot, id)).await?;
     if way == Way::Shut || !has_room(&node.core, slot, 0).await {
-        return Some(CannotLog);
+        return Some(CannotLog { lacks_room: way != Way::Shut });
     }
     if way == Way::Open {
         tokio::time::sleep(HEAD_START_OF_REPAIR).await;
@@ -63,7 +74,7 @@ pub async fn log_ancestor(node: &NodeHandle, (slot, id): BlockName) -> Option<Ca
     let whole = draft.clone();
     let bytes = run(Queue::Host, move || whole.size().1).await;
     if !has_room(&node.core, slot, bytes).await || !node.cluster.can_log_fetched() {
-        return Some(CannotLog);
+        return Some(CannotLog { lacks_room: false });
     }
     let admitted = (way == Way::PastRepair).then(|| Admitted::new(&node.core, slot));
     if admitted.is_some() {
@@ -108,18 +119,28 @@ impl Drop for Admitted<'_> {
 
 /// For a remote reader, which gets the block without its being logged.
 pub async fn read_ancestor(node: &NodeHandle, block: BlockName) -> Option<WaitingBlock> {
+    if let Some(found) = at_hand(node, block).await {
+        return Some(found);
+    }
     if node.core.window().first <= block.0 {
         tokio::time::sleep(HEAD_START_OF_REPAIR).await;
     }
-    search(node, block).await
+    search(node, block, false).await
 }
 
-async fn search(node: &NodeHandle, block: BlockName) -> Option<WaitingBlock> {
-    let turn = Turn::default();
-    let search = fetch::find_anywhere(node, fetch::Wanted::among_others(block), None, &turn);
+async fn search(node: &NodeHandle, block: BlockName, lacks_room: bool) -> Option<WaitingBlock> {
+    let (turn, began, mut report) = (Turn::default(), Instant::now(), Report::default());
+    let wanted = fetch::Wanted::among_others(block);
+    let search = fetch::find_anywhere(node, wanted, None, &turn, &mut report);
     let is_vain = |found: &Result<_, _>| matches!(found, Err(Refusal::NotFound(_)));
     let found = node.core.vain_searches.run(block, search, is_vain).await?;
-    found.inspect_err(|why| tracing::debug!(%why, "a follower lacks an ancestor")).ok()
+    let found =
+        found.inspect_err(|why| tracing::debug!(%why, "a follower lacks an ancestor")).ok()?;
+    if let (Some(&giver), Ok(id)) = (report.givers.first(), found.block.parent_id[..].try_into()) {
+        let (parent, took) = ((found.block.parent_slot, id), began.elapsed());
+        node.cluster.walk_below(block.0, Searched { parent, giver, took, lacks_room }).await;
+    }
+    Some(found)
 }
 
 /// It answers once all that it saw is durable, or with `None` if the node stops first.

@@ -1,11 +1,12 @@
 //! What is left of a peer's answer once it is held against its request.
 
+use bytes::Bytes;
 use keelway_fragment::{
     Authentic, BlockEncoder, BlockPlan, Fragment, Keypair, PartialSet, PublicKey, Shape, Workspace,
 };
 use keelway_peers::checked::Leaders;
 use keelway_peers::checked::{CheckedAnswer, OpenCalls};
-use keelway_peers::{Answer, Call, Holding, Reply, Request};
+use keelway_peers::{Answer, Call, Holding, Message, Reply, Request};
 
 struct Unscheduled;
 
@@ -112,4 +113,32 @@ fn a_partial_answer_survives_the_wire_and_nested_ones_are_refused() {
     for depth in [2, 200_000] {
         assert_eq!(Reply::decode(&[id, &mark.repeat(depth), rest].concat()), None);
     }
+}
+
+#[test]
+fn a_frame_with_images_means_the_same_whether_or_not_they_share_its_memory() {
+    let images = [&b"one"[..], b"", b"three"].map(Bytes::from_static).to_vec();
+    let longest = vec![Bytes::new(); 513];
+    for answer in
+        [Answer::Chain(images), Answer::Chain(longest), Answer::Chain(vec![]), Answer::Taken]
+    {
+        let frame = Reply { id: 7, answer }.encode();
+        let cut = (0..=frame.len()).map(|len| frame[..len].to_vec());
+        let flipped = (0..frame.len().min(64)).flat_map(|at| [1, 0x80].map(|bit| (at, bit)));
+        let flipped =
+            flipped.map(|(at, bit)| [&frame[..at], &[frame[at] ^ bit], &frame[at + 1..]].concat());
+        for frame in cut.chain(flipped).chain([[&frame[..], &[0]].concat()]) {
+            assert_eq!(Reply::decode(&frame), Reply::decode_shared(frame.into()));
+        }
+    }
+}
+
+#[test]
+fn a_request_for_many_slots_keeps_to_the_limits_of_one() {
+    let is_valid = |slots, indices| {
+        let parts = (0..slots).map(|slot| (slot, 0..indices)).collect();
+        Call { id: 1, request: Request::ManyImages { parts } }.is_valid()
+    };
+    assert!(is_valid(64, 8));
+    assert!(!is_valid(65, 1) && !is_valid(2, 257) && !is_valid(2, 0));
 }

@@ -20,7 +20,7 @@ const STREAMING_INDICES: u32 = 2048;
 /// Repaired fragments of older slots than this are not relayed, so whole sets will do.
 const FRESH_TIME: Duration = Duration::from_millis(3200);
 /// A step weighs this many of a partner's slots against each other, beside those that are asked for.
-const SLOTS_AHEAD: usize = 512;
+const SLOTS_AHEAD: usize = 384;
 /// Each stretch of an offer costs about as much work as this many indices.
 const STRETCH_COST: usize = 64;
 /// In a slot with more stretches than this, a request also spans sets that are held already.
@@ -50,7 +50,7 @@ impl Repairer {
         }
     }
 
-    /// The offered slots whose turn it is, in order: the fresh ones, and each partner's oldest in the
+    /// The offered slots whose turn it is, in order: each partner's newest fresh ones, and its oldest in the
     /// window and behind it. So a step takes no longer for a backlog of many seats.
     pub(super) fn next_slots(&self, view: &View, leaders: &impl Leaders) -> Vec<u64> {
         let (window_from, fresh_from) = (self.window_from(view), view.slot_before_tip(FRESH_TIME));
@@ -65,7 +65,7 @@ impl Repairer {
                     left > 0
                 }));
             }
-            slots.extend(offered(fresh_from..u64::MAX));
+            slots.extend(offered(fresh_from..u64::MAX).rev().take(SLOTS_AHEAD));
         }
         slots.sort();
         slots.dedup();
@@ -175,6 +175,8 @@ impl Repairer {
         let partial_sets = if plan.has_failures() { &[][..] } else { &mine.partial_sets };
         let need = match plan.is_live(now) {
             true => Need::Live,
+            // While a node was away, the others have relayed these without it.
+            false if self.catch_up.is_some() => Need::Images,
             false if slot < view.slot_before_tip(FRESH_TIME) => Need::Images,
             false => Need::Fragments,
         };

@@ -67,6 +67,15 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
         Request::Images { slot, indices } => {
             Answer::Chain(store.sets(*slot, indices.clone()).iter().map(WholeSet::image).collect())
         }
+        Request::ManyImages { parts } => {
+            let images = parts.iter().flat_map(|(slot, indices)| {
+                let fits =
+                    |set: &WholeSet| indices.start <= set.key().index && set.end() <= indices.end;
+                let sets = store.sets(*slot, indices.clone()).into_iter();
+                sets.map(move |set| fits(&set).then(|| set.image()))
+            });
+            Answer::Chain(images.map_while(|image| image).collect())
+        }
         Request::FarLinks { first_slot } => store.far_links(*first_slot),
         Request::Proofs { slot, kinds } => {
             let Some(mut proofs) = store.proofs(*slot) else { return Answer::Unknown };
@@ -202,10 +211,12 @@ impl RateLimit {
                     3000 + 100 * rounds.min(170) + 10 * rounds.saturating_sub(170),
                 )
             }
+            // A follower's ancestors take a list for each 64 blocks.
+            Request::Blocks { .. } if is_transfer => Duration::from_millis(2),
             Request::Blocks { .. } => Duration::from_millis(20),
             // Each fragment may be forged, and cost a signature check.
             Request::TakeProof(proof) => Duration::from_millis(20 + proof.fragments.len() as u64),
-            Request::Images { .. } => Duration::from_micros(250),
+            Request::Images { .. } => Duration::from_micros(125),
             _ => Duration::from_millis(1),
         };
         let live_bytes_per_s = bytes_per_s.min(Self::LIVE_BYTES_PER_S.max(bytes_per_s / 10));

@@ -13,8 +13,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use keelway_peers::net::{Connection, Directory, Protocol, Receiver, Sender};
 use keelway_peers::{Answer, Call, Counter, Counters, Reply, Request};
+use keelway_pool::Queue;
 use keelway_signature::PublicKey;
 use keelway_types::Rules;
 use parking_lot::Mutex;
@@ -37,6 +39,8 @@ const MOST_PEERS: usize = 96;
 const MOST_EXTRA: usize = 56;
 /// A connection with less than this to carry is not worth a further one's handshake.
 const BUSY_BYTES: usize = 256 << 10;
+/// Reading this much takes far longer than waking another thread.
+const LONG_ANSWER_BYTES: usize = 192 << 10;
 /// An answer stands still if less than this comes of it within the patience. It is half a TLS record.
 const LEAST_PROGRESS_BYTES: usize = 8 << 10;
 /// How often a connection looks whether its answer moves, and whether anyone still waits for one.
@@ -314,7 +318,13 @@ impl Carrier {
                 return;
             }
             let Ok(_turn) = turns.clone().acquire_owned().await else { return };
-            match self.read(&mut receiver, &job.query).await {
+            let waiting;
+            (receiver, waiting) = self.read_waiting(receiver, &job.query).await;
+            let read = match waiting {
+                Some(read) => read.map(|answer| (answer, None)),
+                None => self.read(&mut receiver, &job.query).await,
+            };
+            match read {
                 Ok((answer, _excess)) => {
                     self.finish(job, Ok((self.qualify(answer, version), Room { _turn, _excess })))
                 }
@@ -323,6 +333,28 @@ impl Carrier {
             }
             has_answered = true;
         }
+    }
+
+    /// Reads on the pool as much as has come of a long answer with images, if that waits already. One thread
+    /// decrypts only about 800 MB/s, and answers wait only while it falls behind.
+    async fn read_waiting(
+        &self,
+        mut receiver: Receiver<Reply>,
+        query: &Query,
+    ) -> (Receiver<Reply>, Option<io::Result<Answer>>) {
+        let is_bulk = matches!(query.request, Request::Images { .. } | Request::ManyImages { .. });
+        match is_bulk.then(|| receiver.next_size().now_or_never()).flatten() {
+            Some(Ok(size)) if (LONG_ANSWER_BYTES..=query.most_bytes).contains(&size) => {}
+            Some(Err(error)) => return (receiver, Some(Err(error))),
+            _ => return (receiver, None),
+        }
+        let read = move || (receiver.receive().now_or_never(), receiver);
+        let (read, receiver) = keelway_pool::run(Queue::Host, read).await;
+        let count = |(reply, bytes): (Reply, usize)| {
+            self.shared.counters.add(Counter::ReceivedBytes, bytes);
+            reply.answer
+        };
+        (receiver, read.map(|read| read.map(count)))
     }
 
     async fn read(

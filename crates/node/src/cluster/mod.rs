@@ -26,7 +26,7 @@ use keelway_observers::net::Observing;
 use keelway_peers::net::{Directory, Placement, Role};
 use keelway_peers::{Counters, Delegation, Peer};
 use keelway_relay::{Relay, Routes};
-use keelway_transfer::draft::Draft;
+use keelway_transfer::draft::{Draft, Found};
 use keelway_transfer::history::{BlockName, Listing};
 use keelway_transfer::{Miss, Plan, Report};
 use parking_lot::Mutex;
@@ -215,6 +215,18 @@ impl Cluster {
             untaken.extend(self.core.feed(run.to_vec(), Origin::Host).await);
         }
         untaken
+    }
+
+    /// See [`keelway_repair::net::Service::ancestor_at_hand`].
+    pub async fn ancestor_at_hand(&self, block: BlockName) -> Option<Found<bytes::Bytes>> {
+        self.peering()?.service.ancestor_at_hand(block).await
+    }
+
+    /// Begins to fetch the ancestors below `slot` ahead.
+    pub async fn walk_below(&self, slot: u64, searched: keelway_repair::net::Searched) {
+        if let Some(peering) = self.peering().filter(|_| self.core.can_lend_to_transfers()) {
+            peering.run(|service| service.walk_below(slot, searched)).await;
+        }
     }
 
     /// Adds to `draft` what peers have of it.

@@ -38,7 +38,7 @@ pub enum Standing {
 pub struct Peering {
     pub standing: Standing,
     pub directory: Arc<Directory>,
-    service: Arc<Service<PeerHost>>,
+    pub(super) service: Arc<Service<PeerHost>>,
     counters: Arc<Counters>,
     pub runtime: Handle,
     /// For the blocks that History fetches ahead.

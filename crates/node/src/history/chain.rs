@@ -175,6 +175,7 @@ impl Chain {
             fetch::Wanted::among_others(block),
             draft.clone(),
             &self.sources.turn,
+            &mut Default::default(),
         )
         .await?;
         self.givers = draft.map(|it| it.givers()).unwrap_or_default();

@@ -3,13 +3,16 @@
 #[path = "../../../stream/tests/follow/consumer.rs"]
 mod consumer;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use keelway_client::{Client, Token};
 use keelway_node::{Follower, Schedule, proto};
-use keelway_peers::Request;
+use keelway_peers::{Answer, Request};
 use proto::{Inventory, Kind};
 
 use self::consumer::Consumer;
-use crate::mock::{NOW, SMALL, Served, Subject, leader, mock, schedule, serve, within};
+use crate::mock::{NOW, SMALL, Served, Subject, leader, mock, ms, page, schedule, serve, within};
 use crate::rig::{Rig, key};
 use crate::support::{PATIENCE, events_until};
 
@@ -164,4 +167,70 @@ async fn another_version_and_older_ancestors_come_beside_a_liars_false_links() {
     for block in &chain {
         assert_eq!(consumer.blocks.contains_key(&(block.slot, block.id)), block.slot >= 970);
     }
+}
+
+/// Has a follower read a chain from before the log's start, twice. Returns the requests for sets of
+/// each call, by id and by indices.
+async fn follow_old_chain(
+    lie: impl Fn(&Request, Answer) -> Answer + Send + Sync + 'static,
+) -> [[usize; 2]; 2] {
+    let (rig, chain) = (Rig::new(2), Served::chain(600..700));
+    let (asked, blocks) = (Arc::new([0, 0].map(AtomicUsize::new)), chain.clone());
+    let counts = asked.clone();
+    mock(&rig, 1, move |request| {
+        let answer = match request {
+            Request::Images { slot, .. } => {
+                counts[1].fetch_add(1, Relaxed);
+                Answer::Chain(vec![blocks[*slot as usize - 600].sets[0].1.clone()])
+            }
+            _ => serve(&blocks, request, 8),
+        };
+        counts[0].fetch_add(matches!(request, Request::Chain { .. }).into(), Relaxed);
+        // A search that takes this long earns the walk below it a second, even on a busy machine.
+        let is_first = matches!(request, Request::Chain { slot: 699, .. });
+        (if is_first { ms(400) } else { NOW }, lie(request, answer))
+    })
+    .await;
+    let subject = Subject::start(&rig, schedule(0..2000), 150, 1000);
+    subject.ready().await;
+    let child =
+        Served::build(&leader(), (1000, 301, chain[99].id), (1, SMALL, b"child"), |_, _| {});
+    subject.node.submit_fragments(child.fragments).await.unwrap();
+    let mut calls = [[0; 2]; 2];
+    for call in &mut calls {
+        let mut consumer = Consumer::from_slot(600);
+        let mut follower = subject.node.follow(consumer.list.clone()).unwrap();
+        read_until(&mut follower, &mut consumer, "block 600").await;
+        assert!(chain.iter().all(|block| consumer.blocks.contains_key(&(block.slot, block.id))));
+        assert_eq!(consumer.blocks.len(), chain.len() + 1);
+        *call = [0, 1].map(|kind| asked[kind].swap(0, Relaxed));
+    }
+    calls
+}
+
+/// Bug 8104.
+#[tokio::test]
+async fn old_ancestors_are_fetched_ahead_and_kept_for_the_next_call() {
+    let [[by_id, ahead], [by_id_again, ahead_again]] = follow_old_chain(|_, answer| answer).await;
+    assert!(by_id < 50, "{by_id} by id, and {ahead} ahead");
+    assert!(by_id_again + ahead_again < 50, "{by_id_again} and {ahead_again} again");
+}
+
+#[tokio::test]
+async fn a_false_list_or_false_sets_for_fetching_ahead_cost_no_ancestor() {
+    let rival = |slot| Served::honest(slot, [9; 32], 1, b"rival");
+    let lie = move |request: &Request, answer| match (request, answer) {
+        (Request::Blocks { .. }, Answer::Blocks { held, .. }) => {
+            let held = held.into_iter().filter(|it| it.0 % 7 > 0);
+            page(
+                held.map(|it| if it.0 % 5 == 0 { rival(it.0).offer() } else { it }).collect(),
+                u64::MAX,
+            )
+        }
+        (&Request::Images { slot, .. }, _) if slot % 5 == 0 || slot % 3 == 0 => {
+            Answer::Chain(vec![rival(slot).sets[0].1.clone()])
+        }
+        (_, answer) => answer,
+    };
+    follow_old_chain(lie).await;
 }

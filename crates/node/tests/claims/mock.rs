@@ -134,7 +134,7 @@ pub fn serve(blocks: &[Served], request: &Request, most: usize) -> Answer {
             Answer::Chain(sets.map(|(_, image)| image.clone()).collect())
         }
         Request::Sets { .. } => Answer::Fragments(Vec::new()),
-        Request::Images { .. } => Answer::Chain(Vec::new()),
+        Request::Images { .. } | Request::ManyImages { .. } => Answer::Chain(Vec::new()),
         Request::FarLinks { .. } => Answer::FarLinks(Vec::new()),
         Request::Proofs { .. } => Answer::Proofs(Vec::new()),
         Request::TakeProof(_) => Answer::Taken,

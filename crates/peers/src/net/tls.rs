@@ -447,7 +447,8 @@ impl<M: Message> Receiver<M> {
     pub async fn receive(&mut self) -> io::Result<(M, usize)> {
         let size = self.next_size().await?;
         self.fill_to(LENGTH_BYTES + size).await?;
-        let message = M::decode(&std::mem::take(&mut self.frame)[LENGTH_BYTES..]);
+        let message =
+            M::decode_shared(Bytes::from(std::mem::take(&mut self.frame)).slice(LENGTH_BYTES..));
         Ok((message.ok_or_else(|| io::Error::other("it sent a bad message"))?, size))
     }
 

@@ -17,7 +17,7 @@ use keelway_pool::Queue;
 use keelway_sequencer::FarLink;
 use keelway_signature::PublicKey;
 use keelway_transfer::links::{
-    Links, Query, Room, SlowHandshake, Stalled, is_caused_by, is_hang_up, timeout_awake,
+    Links, Query, SlowHandshake, Stalled, is_caused_by, is_hang_up, timeout_awake,
 };
 use keelway_types::{CheckedProof, ConflictKind};
 use parking_lot::Mutex;
@@ -31,8 +31,8 @@ use super::lookups::ANSWER_TIME;
 use super::{Host, Service};
 use crate::Leaders;
 use crate::rivals::LARGEST_ANSWER_BYTES;
-use keelway_peers::checked::{CheckedReply, Page};
-use keelway_peers::{Answer, Call, Reply, Request};
+use keelway_peers::checked::Page;
+use keelway_peers::{Answer, Request};
 use keelway_transfer::draft::Draft;
 use keelway_transfer::history::Listing;
 use keelway_transfer::verdict::{ASK_AGAIN_PAUSE, ASK_AGAIN_TIME, Verdict};
@@ -363,21 +363,6 @@ impl<H: Host> Service<H> {
         let report = self.transfers.run(&route, Plan { scope, limit: plan.limit }, || peers).await;
         draft.note_givers(report.givers.iter().copied());
         (report, route.answers.into_inner())
-    }
-
-    /// Makes a call for the images of so many data indices, and checks them away from live work.
-    pub(super) async fn fetch_images(
-        &self,
-        peer: PublicKey,
-        Call { id, request }: Call,
-        indices: usize,
-    ) -> io::Result<(CheckedReply, Room)> {
-        let (patience, most_bytes) = (FIRST_PATIENCE, image_bytes(indices + 2 * OVERSHOOT));
-        let query = Query { request: request.clone(), patience, most_bytes, excess: None };
-        let (answer, room) = self.links.call(peer, query).await?;
-        let chain = self.parts.host.chain();
-        let check = move || (Reply { id, answer }.check(&request, &chain), room);
-        Ok(keelway_pool::run(Queue::Host, check).await)
     }
 
     /// The links that the peer claims to parents from `first_slot` on.

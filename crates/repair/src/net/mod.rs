@@ -1,8 +1,10 @@
 //! The peer protocol on real sockets, as tokio tasks around the core.
 
+mod ancestors;
 mod compare;
 mod driver;
 mod fetcher;
+mod images;
 mod inquiry;
 mod lookups;
 mod server;
@@ -23,6 +25,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
+pub use self::ancestors::Searched;
 use crate::local::{Chain, LocalLog};
 use crate::{Readiness, Repairer, View};
 use keelway_peers::PeerList;
@@ -125,6 +128,7 @@ pub struct Service<H> {
     silent_spares: spares::SilentSpares,
     lookups: lookups::Lookups,
     waits: Mutex<Waits>,
+    ancestors: Mutex<ancestors::Ancestors>,
 }
 
 impl<H: Host> Service<H> {
@@ -150,6 +154,7 @@ impl<H: Host> Service<H> {
             silent_spares: spares::SilentSpares::default(),
             lookups: lookups::Lookups::default(),
             waits: Mutex::default(),
+            ancestors: Mutex::default(),
         })
     }
 
@@ -172,6 +177,7 @@ impl<H: Host> Service<H> {
         tokio::select! {
             () = server::accept_peers(self.clone(), listener) => {}
             () = repair => {}
+            () = self.forget_ancestors() => {}
         }
     }
 

@@ -3,6 +3,7 @@
 //! Bytes that find no room there are fetched [again](Parts) when they are read.
 
 mod guessers;
+mod kept;
 mod parts;
 mod spool;
 
@@ -21,6 +22,7 @@ use keelway_stream::proto::SetEnd;
 use parking_lot::Mutex;
 
 use self::guessers::Guessers;
+pub use self::kept::Kept;
 pub use self::parts::Parts;
 use self::spool::Spool;
 use crate::Gain;
@@ -84,7 +86,8 @@ pub struct Drafts {
 }
 
 /// A whole block that keeps every rule.
-pub struct Found {
+#[derive(Clone)]
+pub struct Found<P = Parts> {
     /// Its parent's slot.
     pub parent_slot: u64,
     /// Its parent's id.
@@ -100,7 +103,16 @@ pub struct Found {
     /// Its sets, in order, each with the [running root](keelway_fragment::running_root) there.
     pub sets: Vec<SetEnd>,
     /// Its bytes.
-    pub parts: Parts,
+    pub parts: P,
+}
+
+impl<P> Found<P> {
+    /// Puts other `parts` in place of its bytes, and also returns those.
+    pub fn replace_parts<Q>(self, parts: Q) -> (Found<Q>, P) {
+        let Self { parent_slot, parent_id, id, alpenglow, bytes, batch_ends, sets, parts: own } =
+            self;
+        (Found { parent_slot, parent_id, id, alpenglow, bytes, batch_ends, sets, parts }, own)
+    }
 }
 
 /// Why a fetch gave no block.
@@ -134,6 +146,22 @@ impl Drafts {
         self.draft(block, leader, true)
     }
 
+    /// The block in memory, if these `images` alone make it whole. They are last first.
+    pub fn of_images(
+        &self,
+        (slot, id): BlockName,
+        leader: PublicKey,
+        images: Vec<Bytes>,
+    ) -> Option<Found<Bytes>> {
+        let source = self.source(slot, Some(leader), false);
+        let spool =
+            Spool::in_memory(self.archive.reader().clone(), images.iter().map(Bytes::len).sum());
+        let mut work = source.empty_work(BlockCheck::new(self.chain_version, slot, id), spool);
+        proven_sets(images, id, leader).for_each(|set| _ = work.add_signed(&set, false));
+        let (found, mut parts) = work.finish(source).ok()?.replace_parts(());
+        Some(found.replace_parts(parts.next()?.ok()?).0)
+    }
+
     fn draft(&self, (slot, id): BlockName, leader: PublicKey, is_for_log: bool) -> Draft {
         let source = self.source(slot, Some(leader), is_for_log);
         let work = source.whole_work(id);
@@ -152,9 +180,16 @@ impl Source {
     }
 
     fn work(&self, check: BlockCheck, spool: Spool) -> Work {
+        let mut work = self.empty_work(check, spool);
+        work.log_error = work.add_from_log(&self.drafts.archive, self.slot).err();
+        // No peer has been asked yet.
+        Work { has_begun_again: false, ..work }
+    }
+
+    fn empty_work(&self, check: BlockCheck, spool: Spool) -> Work {
         let check = check.under(self.drafts.archive.reader().rules());
         let leader = self.leader.filter(|_| self.is_for_log);
-        let mut work = Work {
+        Work {
             check,
             guessers: Guessers::default(),
             has_begun_again: false,
@@ -165,10 +200,7 @@ impl Source {
             sets: Vec::new(),
             chained_roots: Vec::new(),
             log_error: None,
-        };
-        work.log_error = work.add_from_log(&self.drafts.archive, self.slot).err();
-        // No peer has been asked yet.
-        Work { has_begun_again: false, ..work }
+        }
     }
 }
 

@@ -262,6 +262,9 @@ impl Impostor {
             Request::Chain { slot, .. } | Request::Images { slot, .. } => {
                 Answer::Chain(state.offer(slot, self.serving))
             }
+            Request::ManyImages { parts } => Answer::Chain(
+                parts.iter().take(4).flat_map(|it| state.offer(it.0, self.serving)).collect(),
+            ),
             Request::FarLinks { .. } => Answer::FarLinks(Vec::new()),
             Request::TakeProof(_) => Answer::Taken,
         }

@@ -124,6 +124,17 @@ impl Repairer {
         }
     }
 
+    /// A connection that has lost its last packets waits 200 ms or more to send them again, and the end of a
+    /// backlog waits with it. While the link is idle, it costs nothing to ask another partner too.
+    pub(super) fn release_stragglers(&mut self, now: Duration) {
+        if self.downlink.idle_at(self.farthest_round_trip()).is_some_and(|at| now >= at) {
+            let open = self.partners.iter_mut().flat_map(|partner| &mut partner.requests);
+            for open in open.filter(|open| open.is_whole && open.answered_at.is_none()) {
+                open.reservation = open.reservation.min(now.saturating_sub(open.sent_at));
+            }
+        }
+    }
+
     /// Whether the request leaves nothing of an unseen slot to ask for, as is usual with small blocks.
     fn covers_slot(&self, open: &OpenRequest, view: &View, now: Duration) -> bool {
         let Want::Sets(stretches) = &open.want else { return false };
@@ -176,7 +187,7 @@ impl Repairer {
         let need = match plan.is_live(now) {
             true => Need::Live,
             // While a node was away, the others have relayed these without it.
-            false if self.catch_up.is_some() => Need::Images,
+            false if self.catch_up.is_some() && slot < view.past_below() => Need::Images,
             false if slot < view.slot_before_tip(FRESH_TIME) => Need::Images,
             false => Need::Fragments,
         };

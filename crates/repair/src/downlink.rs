@@ -25,6 +25,10 @@ const BURST: Duration = Duration::from_millis(100);
 const ROUND_TRIPS_ON_THE_WAY: u32 = 3;
 /// A partner may sit on its requests, and those must not stop the others for long.
 const MOST_DRAINED: Duration = Duration::from_millis(500);
+/// The link is idle if no answer has come in this time, beside the time that so many indices take.
+/// That is one request on each connection of three near partners.
+const LEAST_IDLE: Duration = Duration::from_millis(40);
+const INDICES_AWAITED: f64 = 3072.0;
 
 #[derive(Debug, Default)]
 pub(super) struct Downlink {
@@ -39,6 +43,8 @@ pub(super) struct Downlink {
     /// How far above the best the next try goes. `None` during the start.
     step: Option<f64>,
     asked: LeakyBucket,
+    /// When a request last went out, or an answer came.
+    moved_at: Duration,
 }
 
 impl Downlink {
@@ -46,7 +52,18 @@ impl Downlink {
         self.delivered_indices += indices;
     }
 
+    pub fn note_answer(&mut self, now: Duration) {
+        self.moved_at = now;
+    }
+
+    /// When the link counts as idle unless an answer comes first. `None` until its rate is known.
+    pub fn idle_at(&self, round_trip: Duration) -> Option<Duration> {
+        let answers = Duration::try_from_secs_f64(INDICES_AWAITED / self.best_rate).ok()?;
+        self.moved_at.checked_add(answers + LEAST_IDLE + ROUND_TRIPS_ON_THE_WAY * round_trip)
+    }
+
     pub fn note_request(&mut self, indices: u32, now: Duration) {
+        self.moved_at = now;
         if let Some(step) = self.step {
             let gain = if self.periods == self.try_period { 1.0 + step } else { CRUISE };
             self.asked

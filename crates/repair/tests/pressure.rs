@@ -167,6 +167,17 @@ fn a_partner_that_delays_its_answers_slows_no_other() {
     assert!(node.settled().megabytes_per_s > 110.0);
 }
 
+/// As when a connection has lost its last packets.
+#[test]
+fn the_end_of_a_backlog_does_not_wait_for_answers_that_are_stuck() {
+    let mut node = Node::new(125.0, 2);
+    node.held_below = 3;
+    node.delay = Box::new(|peer, now| ms(1500) * u32::from(peer.0[0] == 1 && now > ms(600)));
+    node.run(ms(1400));
+    let held = node.view.slots.values().map(|it| it.holding.indices()).sum::<usize>();
+    assert_eq!(held, 3 * FULL_BLOCK as usize);
+}
+
 /// As on a machine whose cores are busy with other programs.
 #[test]
 fn delays_that_no_queue_causes_do_not_starve_catching_up() {

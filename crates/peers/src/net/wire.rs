@@ -18,7 +18,7 @@ use super::{Directory, Endpoint, Greeting, Page, Protocol, Query};
 /// An address that accepts no connection in this time does not answer. The kernel resends a lost
 /// SYN only after a second, so a second try starts meanwhile.
 pub(super) const CONNECT_TIME: Duration = Duration::from_millis(600);
-const SECOND_TRY_AFTER: Duration = Duration::from_millis(200);
+pub(super) const SECOND_TRY_AFTER: Duration = Duration::from_millis(200);
 const GREETING_TIME: Duration = Duration::from_secs(3);
 /// The callee hangs up after 5 s.
 pub(super) const QUERY_TIME: Duration = Duration::from_secs(5);

@@ -7,7 +7,7 @@ Each case is ROUND_TRIP_MS:LOSS_PERCENT[:MBIT]. A link with loss also holds back
 for 10 ms. With a rate, the kernel shapes the node's download to it, with a queue of 1 s. A datagram
 every 5 ms shows how long a live packet would wait there.
 The peers and the node run in network namespaces of their own, joined by TUN devices with
-an MTU of 1,500. Times can be up to 1 s too long, since that is what a status takes.
+an MTU of 1,500.
 With `--loopback` they share one, and the cases only count the runs. Needs root and iproute2.
 """
 
@@ -30,8 +30,9 @@ import threading
 import time
 from collections import deque
 from collections.abc import Iterator
+from datetime import datetime
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 PEERS_IP, NODE_IP, ROUTER_IP, FIRST_PORT = "10.0.0.1", "10.0.0.2", "10.0.0.3", 8100
 CHAIN = ("--chain-version", "4242")
@@ -55,8 +56,8 @@ def run(*words: object) -> str:
 
 
 @contextlib.contextmanager
-def running(*words: object) -> Iterator["subprocess.Popen[bytes]"]:
-    with subprocess.Popen([str(word) for word in words]) as process:
+def running(*words: object, log: IO[str] | None = None) -> Iterator["subprocess.Popen[bytes]"]:
+    with subprocess.Popen([str(word) for word in words], stderr=log) as process:
         try:
             yield process
         finally:
@@ -207,6 +208,13 @@ def wait_until_ready(keelway: str, node: Path, blocks: int = 0) -> dict[str, Any
     sys.exit(f"{node} was not ready within {PATIENCE_S} s: {status.get('not_ready_reason')}")
 
 
+def caught_up_at(log: IO[str]) -> float:
+    """A status takes a second, so the time comes from the node's log."""
+    log.seek(0)
+    line = next(line for line in log if "caught up with peers" in line)
+    return datetime.fromisoformat(line.split()[0]).timestamp()
+
+
 def cpu_seconds(pid: int) -> float:
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
@@ -233,9 +241,10 @@ def main() -> None:
         lay_out(router, far_away, args.loopback)
 
         def node(n: int) -> tuple[object, ...]:
-            flags = ("--window-behind", 1000, "--memory-limit", "2GiB", "--log-level", "error")
+            flags = ("--window-behind", 1000, "--memory-limit", "2GiB")
+            level = ("--log-level", "error" if n else "info")
             config = ("--config", folder / str(n) / "keelway.toml")
-            return (args.keelway, "run", *config, "--serve-rate", args.serve_rate, *flags)
+            return (args.keelway, "run", *config, "--serve-rate", args.serve_rate, *flags, *level)
 
         peers = [stack.enter_context(running(*node(n))).pid for n in range(1, args.peers + 1)]
         for n in range(1, args.peers + 1):
@@ -247,10 +256,15 @@ def main() -> None:
             shutil.rmtree(folder / "0" / "data", ignore_errors=True)
             rates = [f"tbf rate {mbit}mbit burst 64k latency 1s" for mbit in case.split(":")[2:]]
             run(*router, *f"tc qdisc replace dev shaped root {(rates or ['pfifo'])[0]}".split())
-            began, before = time.monotonic(), sum(map(cpu_seconds, peers))
-            with linked(ends, case), echoed() as echoes, running(*where, *node(0)) as fetcher:
+            began, before = time.time(), sum(map(cpu_seconds, peers))
+            with (
+                tempfile.TemporaryFile("a+") as log,
+                linked(ends, case),
+                echoed() as echoes,
+                running(*where, *node(0), log=log) as fetcher,
+            ):
                 status = wait_until_ready(args.keelway, folder / "0", args.blocks)
-                took = time.monotonic() - began
+                took = caught_up_at(log) - began
                 spent = cpu_seconds(fetcher.pid), sum(map(cpu_seconds, peers)) - before
             per_gb = (seconds * 1e9 / size for seconds in spent)
             print(f"{case}: {size / 1e6:.0f} MB in {took:.1f} s, {size / 1e6 / took:.0f} MB/s")

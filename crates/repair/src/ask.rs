@@ -186,8 +186,6 @@ impl Repairer {
         let partial_sets = if plan.has_failures() { &[][..] } else { &mine.partial_sets };
         let need = match plan.is_live(now) {
             true => Need::Live,
-            // While a node was away, the others have relayed these without it.
-            false if self.catch_up.is_some() && slot < view.past_below() => Need::Images,
             false if slot < view.slot_before_tip(FRESH_TIME) => Need::Images,
             false => Need::Fragments,
         };

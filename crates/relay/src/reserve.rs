@@ -99,8 +99,8 @@ impl<T> Reserve<T> {
             let (k, counted) = (set.data, set.counted.len());
             let coming = counted as f32 * (1.0 - self.loss);
             usize::from(set.first_parity.min(position)) == k
-                && counted >= k + k.div_ceil(DATA_PER_PARITY).max(MARGIN + 2)
-                && coming - DEVIATIONS * (coming * self.loss).sqrt() >= k as f32
+                && counted >= k + (k.div_ceil(DATA_PER_PARITY) * crate::trial!("PARITY", 16.0) as usize / 16).max(MARGIN + 2)
+                && coming - crate::trial!("DEVIATIONS", DEVIATIONS) * (coming * self.loss).sqrt() >= k as f32
                 && !set.is_released
                 && self.held < MOST_HELD
                 // A set is judged only once.

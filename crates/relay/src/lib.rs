@@ -69,17 +69,6 @@ const OWN_SLOTS: usize = 4096;
 /// trickle of spoofed ones make the node look dead.
 const ANSWERS_PER_BATCH: usize = 8;
 
-/// A setting of a trial, from the environment.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($usual)
-        });
-        *VALUE
-    }};
-}
-
 /// What the relay asks of its node.
 pub trait Slots: Clone + Send + Sync + 'static {
     /// The current slot.

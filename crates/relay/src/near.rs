@@ -40,7 +40,7 @@ pub(crate) struct Near {
     /// What the rings were made from, and when.
     made: Option<(Arc<PeerList>, Duration)>,
     /// Each member with where its stretch ends. The stretches go by stake and unused upload.
-    rings: [Vec<(PeerIndex, f64)>; RADII.len() + 1],
+    rings: [Vec<(PeerIndex, f64)>; RADII.len()],
     /// By position: a slot, a run and its relay. A run keeps its relays, so that they can send in batches.
     chosen: HashMap<u8, (u64, u32, Option<PeerIndex>)>,
     /// By slot, how many fragments each member has been given.
@@ -57,11 +57,9 @@ impl Near {
         }
         (self.made, self.rings) = (Some((list.clone(), now)), Default::default());
         let tree = list.tree(slot);
-        let radii = [crate::trial!("R0", 8.0), crate::trial!("R1", 25.0), crate::trial!("R2", 0.0)];
-        let radii = radii.map(|ms| Duration::from_secs_f32(ms / 1e3));
         for &peer in tree.members() {
             let Some(round_trip) = liveness.round_trip(&list.peer(peer).identity) else { continue };
-            for (ring, _) in self.rings.iter_mut().zip(radii).filter(|it| round_trip <= it.1) {
+            for (ring, _) in self.rings.iter_mut().zip(RADII).filter(|it| round_trip <= it.1) {
                 let start = ring.last().map_or(0.0, |it| it.1);
                 ring.push((peer, start + tree.share_as_substitute(peer)));
             }
@@ -112,16 +110,8 @@ impl Near {
                 let rank = match standing(peer) {
                     Standing::Proven(Duration::ZERO) => return Some(peer),
                     Standing::Untried(Duration::ZERO) if is_trial => return Some(peer),
-                    Standing::Proven(backlog)
-                        if backlog <= MOST_BACKLOG.mul_f32(crate::trial!("BACKLOG", 3.0) / 3.0) =>
-                    {
-                        (backlog, peer)
-                    }
-                    Standing::Untried(backlog)
-                        if backlog <= MOST_BACKLOG.mul_f32(crate::trial!("BACKLOG", 3.0) / 3.0) =>
-                    {
-                        (backlog, peer)
-                    }
+                    Standing::Proven(backlog) if backlog <= MOST_BACKLOG => (backlog, peer),
+                    Standing::Untried(backlog) if backlog <= MOST_BACKLOG => (backlog, peer),
                     Standing::Accused if best.is_none() => return None,
                     _ => continue,
                 };

@@ -11,9 +11,9 @@ use keelway_peers::PeerIndex;
 
 use crate::echoes::{ECHO_WAIT, MARGIN};
 
-/// A set goes out with at least one parity fragment for so many of its data. That is for the nodes that lose
-/// more than the leader can see.
-const DATA_PER_PARITY: usize = 2;
+/// A set goes out with at least so many parity fragments for 16 of data, which makes 46 of a 32:32 set. That is for
+/// the nodes that lose more than the leader can see. journal/near-relays.md has the curve.
+const PARITY_PER_16: usize = 7;
 /// It goes out with so many that k still come if the loss is this many standard deviations above the usual.
 const DEVIATIONS: f32 = 6.0;
 /// The usual loss is that of about so many of the last sets.
@@ -99,8 +99,8 @@ impl<T> Reserve<T> {
             let (k, counted) = (set.data, set.counted.len());
             let coming = counted as f32 * (1.0 - self.loss);
             usize::from(set.first_parity.min(position)) == k
-                && counted >= k + (k.div_ceil(DATA_PER_PARITY) * crate::trial!("PARITY", 16.0) as usize / 16).max(MARGIN + 2)
-                && coming - crate::trial!("DEVIATIONS", DEVIATIONS) * (coming * self.loss).sqrt() >= k as f32
+                && counted >= k + (k * PARITY_PER_16).div_ceil(16).max(MARGIN + 2)
+                && coming - DEVIATIONS * (coming * self.loss).sqrt() >= k as f32
                 && !set.is_released
                 && self.held < MOST_HELD
                 // A set is judged only once.

@@ -153,11 +153,11 @@ fn lead(mut conduct: impl FnMut(PeerIndex, u32) -> Conduct) -> (Vec<Set>, usize)
 }
 
 #[test]
-fn in_the_calm_near_relays_get_three_quarters_of_each_set_and_nobody_is_probed_again() {
+fn in_the_calm_near_relays_get_46_positions_of_each_set_and_nobody_is_probed_again() {
     let (sets, probes) = lead(|_, _| Conduct::PassesOn);
     assert_eq!(sets[0].relays.len(), 64, "no relay is proven yet");
     for set in &sets[10..] {
-        assert_eq!((set.relays.len(), set.near()), (48, 48));
+        assert_eq!((set.relays.len(), set.near()), (46, 46));
         assert!(BTreeSet::from_iter(&set.relays).len() >= 12);
     }
     assert_eq!(probes, 0);
@@ -173,7 +173,7 @@ fn relays_that_begin_to_withhold_delay_a_set_by_25_ms_and_get_their_duty_back_wh
         });
     assert!(sets[50].positions_within(0) < 32);
     assert!(sets.iter().all(|set| set.positions_within(25) >= 32));
-    assert!(sets[75..].iter().all(|set| set.positions_within(0) >= 48));
+    assert!(sets[75..].iter().all(|set| set.positions_within(0) >= 46));
     let used = sets[190..].iter().flat_map(|set| &set.relays).filter(|&&it| is_faulty(it));
     assert_eq!(BTreeSet::from_iter(used).len(), 20);
 }
@@ -199,7 +199,7 @@ fn the_more_is_lost_the_less_is_held_back() {
         assert!(sets[100..].iter().all(|set| set.positions_within(0) >= 38));
         sets[100..].iter().map(|set| set.relays.len()).sum::<usize>() / 100
     });
-    assert!(matches!(sent, [48..=50, 52..=60, 63..=65]), "{sent:?}");
+    assert!(matches!(sent, [46..=48, 52..=60, 63..=65]), "{sent:?}");
 }
 
 #[test]

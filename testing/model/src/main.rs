@@ -82,6 +82,9 @@ struct Options {
     /// Packets lost on every hop
     #[arg(long, default_value_t = 2.0, value_name = "PERCENT")]
     loss: f64,
+    /// What one node in twenty loses instead, in runs of two
+    #[arg(long, value_name = "PERCENT")]
+    lossy_nodes: Option<f64>,
     /// Packets held 10 ms longer on every hop
     #[arg(long, default_value_t = 0.0, value_name = "PERCENT")]
     reorder: f64,

@@ -17,6 +17,7 @@ use crate::places::{self, Delays, REGIONS};
 
 /// The largest hosting network's share of the stake, on the same chain as the places.
 const LARGEST_HOSTER: f64 = 0.23;
+const LOSSY_ONE_IN: usize = 20;
 /// A reordered packet is held this much longer.
 pub const REORDER_MS: f32 = 10.0;
 
@@ -36,6 +37,8 @@ pub struct Network {
     pub list: Arc<PeerList>,
     pub delays: Delays,
     loss: u64,
+    /// Of the lossy nodes, if there are any.
+    high_loss: Option<u64>,
     reorder: u64,
     pub seed: u64,
 }
@@ -97,9 +100,10 @@ impl Network {
             Peer { upload: node.upload, ..Peer::new(identity(number), address, node.stake) }
         };
         let list = Arc::new(PeerList::new(nodes.iter().enumerate().map(peer).collect())?);
-        let [loss, reorder] =
-            [options.loss, options.reorder].map(|percent| (percent * 655.36) as u64);
-        Ok(Self { nodes, list, delays, loss, reorder, seed: options.seed })
+        let of_16_bits = |percent| (percent * 655.36) as u64;
+        let [loss, reorder] = [options.loss, options.reorder].map(of_16_bits);
+        let high_loss = options.lossy_nodes.map(of_16_bits);
+        Ok(Self { nodes, list, delays, loss, high_loss, reorder, seed: options.seed })
     }
 
     /// One way, in milliseconds.
@@ -109,15 +113,18 @@ impl Network {
 
     /// What the network adds to one packet's delay: nothing, a reordering, or for ever.
     pub fn mishap(&self, packet: u64, to: usize) -> f32 {
+        let high_loss = self.high_loss.filter(|_| to % LOSSY_ONE_IN == LOSSY_ONE_IN - 1);
+        let (packet, loss) = high_loss.map_or((packet, self.loss), |loss| (packet / 2, loss));
         let random = mix(packet ^ self.seed << 48, to as u64);
         let late = if random >> 16 & 0xffff < self.reorder { REORDER_MS } else { 0.0 };
-        if random & 0xffff < self.loss { f32::INFINITY } else { late }
+        if random & 0xffff < loss { f32::INFINITY } else { late }
     }
 
     /// More of a set's 64 fragments than this are lost to a node less than once in a million.
     pub fn most_lost(&self) -> usize {
-        let mean = 64.0 * self.loss as f64 / 65536.0;
-        (mean + 7.0 * mean.sqrt()).ceil() as usize
+        let (loss, run) = self.high_loss.map_or((self.loss, 1.0), |it| (it.max(self.loss), 2.0));
+        let mean = 64.0 * loss as f64 / 65536.0;
+        (mean + 7.0 * (run * mean).sqrt()).ceil() as usize
     }
 
     pub fn has_reordering(&self) -> bool {

@@ -250,7 +250,7 @@ impl<T: Own> Leading<T> {
         }
         self.liveness.on_steered(now);
         let is_trial = position % TRIAL_ONE_IN == TRIAL_ONE_IN - 1;
-        let near = self.near_hop(fragment, is_trial, turn, now);
+        let near = self.near_hop(fragment, [is_trial, self.reserve.trusts_untried()], turn, now);
         let fitness = |peer| match self.fitness(peer, turn, now) {
             Fitness::Silent if is_trial && self.silence.is_retried(turn.identity(peer), now) => {
                 Fitness::Busy
@@ -266,11 +266,12 @@ impl<T: Own> Leading<T> {
         Some(hop)
     }
 
-    /// `None` if no member near the leader has room for it.
+    /// `None` if no member near the leader has room for it. A trial may go to one that is silent or
+    /// untried, and with `takes_untried` any fragment may go to an untried one.
     fn near_hop(
         &mut self,
         fragment: &T,
-        is_trial: bool,
+        [is_trial, takes_untried]: [bool; 2],
         turn: &Turn<'_>,
         now: Duration,
     ) -> Option<Hop> {
@@ -278,6 +279,7 @@ impl<T: Own> Leading<T> {
         let (id, list) = (fragment_id(key, position), routes.list.as_ref()?);
         self.near.refresh(list, key.slot, &self.liveness, now);
         let standing = |peer| match self.silence.standing(turn.identity(peer), is_trial, now) {
+            Standing::Untried(_) if !is_trial && !takes_untried => Standing::Unfit,
             Standing::Proven(_) | Standing::Untried(_)
                 if turn.next_leader == Some(peer)
                     || !self.reserve.admits(key, peer)
@@ -303,7 +305,7 @@ impl<T: Own> Leading<T> {
             let id = fragment_id(key, fragment.place().1);
             // The tree's relay takes no permit for a set that it has recovered.
             let near = self
-                .near_hop(&fragment, false, turn, now)
+                .near_hop(&fragment, [false; 2], turn, now)
                 .filter(|it| matches!(it, Hop::Substitute(_)));
             let relay = turn.routes.first_hop(id).and_then(Hop::peer);
             let fitness =
@@ -462,7 +464,7 @@ impl<T: Own> Leading<T> {
         for (first, fragment) in self.echoes.take_repeats(now) {
             let (key, position) = fragment.place();
             // The reserve makes up for what near relays lose.
-            if self.reserve.went_near(key, position) {
+            if self.reserve.went_only_near(key, position) {
                 continue;
             }
             let Some(hop) = self.first_hop(&fragment, turn, now) else { continue };

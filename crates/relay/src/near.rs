@@ -4,10 +4,11 @@
 //! So one copy through near relays is quick for everyone, and needs no lanes. Probes measure the round trips,
 //! and nobody can make its own look shorter. journal/near-relays.md has the trials behind these numbers.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use keelway_peers::{FragmentId, PeerIndex, PeerList};
 
 use crate::liveness::Liveness;

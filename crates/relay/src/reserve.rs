@@ -3,9 +3,10 @@
 //! Only a position that has gone to a proven relay near the leader **counts**. Once enough of a set count, the
 //! rest of its parity is held. If too few of them come back, or witnesses lack them, the set is **short**.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use keelway_fragment::{Positions, SetKey};
 use keelway_peers::PeerIndex;
 
@@ -16,8 +17,12 @@ use crate::echoes::{ECHO_WAIT, MARGIN};
 const PARITY_PER_16: usize = 7;
 /// It goes out with so many that k still come if the loss is this many standard deviations above the usual.
 const DEVIATIONS: f32 = 6.0;
-/// The usual loss is that of about so many of the last sets.
-const SETS_OF_LOSS: f32 = 32.0;
+/// The usual loss is that of about so many of the last positions: of those that count, and of the others.
+const POSITIONS_OF_LOSS: [f32; 2] = [1500.0, 64.0];
+/// While relays that are not proven lose more than this share, they get only trials.
+const MOST_UNPROVEN_LOSS: f32 = 0.2;
+/// An echo's lateness fades by this factor with each later set.
+const FADING: f32 = 0.97;
 /// A set is judged this long after its last echo is due, and twice as long as echoes have lately been late.
 const JITTER: Duration = Duration::from_millis(15);
 /// A relay gets at most one in so many of a set's positions.
@@ -54,11 +59,35 @@ impl<T> Set<T> {
         self.near.iter().map(|it| it.0).filter(|&it| !self.is_back(it))
     }
 
-    /// What went down the tree is not due yet, and [`crate::echoes`] watches it.
-    fn is_short(&self) -> bool {
-        let lost = self.lost().count();
-        lost > 0 && self.sent - lost < self.sent.min(self.data + MARGIN)
+    /// How many positions the other members can count on. What went down the tree is not due yet, and half of
+    /// it may be lost.
+    fn coming(&self) -> usize {
+        self.near.len() - self.lost().count() + (self.sent - self.near.len()) / 2
     }
+
+    fn is_short(&self) -> bool {
+        self.lost().next().is_some() && self.coming() < self.data + MARGIN
+    }
+}
+
+/// The share of the positions that do not come back.
+#[derive(Clone, Copy, Default)]
+struct Loss {
+    share: f32,
+    /// How many positions it is the mean of.
+    positions: f32,
+}
+
+impl Loss {
+    fn add(&mut self, is_lost: bool, most_positions: f32) {
+        self.positions = (self.positions + 1.0).min(most_positions);
+        self.share += (f32::from(is_lost) - self.share) / self.positions;
+    }
+}
+
+/// The fewest positions with which a set of `k` goes out.
+fn least_sent(k: usize) -> usize {
+    k + (k * PARITY_PER_16).div_ceil(16).max(MARGIN + 2)
 }
 
 /// What a short set still needs.
@@ -78,8 +107,8 @@ pub(crate) struct Reserve<T> {
     /// Those among them of which witnesses have since lacked a position.
     doubted: Vec<SetKey>,
     held: usize,
-    /// The share of the counted positions that do not come back.
-    loss: f32,
+    /// Of the positions that count, and of the other near ones.
+    losses: [Loss; 2],
     /// How long after its due time a quarter of a set came back, at the most of late. If all machines are behind, sending
     /// sets again would only add to that.
     lateness: Duration,
@@ -87,8 +116,8 @@ pub(crate) struct Reserve<T> {
 
 impl<T> Default for Reserve<T> {
     fn default() -> Self {
-        let (sets, order, doubted) = Default::default();
-        Self { sets, order, judged: 0, doubted, held: 0, loss: 0.0, lateness: Duration::ZERO }
+        let (sets, order, doubted, losses) = Default::default();
+        Self { sets, order, judged: 0, doubted, held: 0, losses, lateness: Duration::ZERO }
     }
 }
 
@@ -96,16 +125,22 @@ impl<T> Reserve<T> {
     /// Whether a parity fragment at `position` can wait. It can't before all of its set's data have left.
     pub fn can_hold(&self, key: SetKey, position: u8, now: Duration) -> bool {
         self.sets.get(&key).is_some_and(|set| {
-            let (k, counted) = (set.data, set.counted.len());
-            let coming = counted as f32 * (1.0 - self.loss);
+            let (k, counted, loss) = (set.data, set.counted.len(), self.losses[0]);
+            let coming = counted as f32 * (1.0 - loss.share);
             usize::from(set.first_parity.min(position)) == k
-                && counted >= k + (k * PARITY_PER_16).div_ceil(16).max(MARGIN + 2)
-                && coming - DEVIATIONS * (coming * self.loss).sqrt() >= k as f32
+                && counted >= least_sent(k)
+ && loss.positions > 0.0
+                && coming - DEVIATIONS * (coming * loss.share).sqrt() >= k as f32
                 && !set.is_released
                 && self.held < MOST_HELD
                 // A set is judged only once.
                 && now < set.due
         })
+    }
+
+    /// Whether a near relay that has not been tried will probably pass a fragment on.
+    pub fn trusts_untried(&self) -> bool {
+        self.losses[1].share <= MOST_UNPROVEN_LOSS
     }
 
     pub fn hold(&mut self, key: SetKey, fragment: T) {
@@ -176,13 +211,18 @@ impl<T> Reserve<T> {
         self.sets.get(&key).is_some_and(|set| set.near.iter().any(|it| it.0 == position))
     }
 
+    /// Whether it went to a near relay, and to no other since.
+    pub fn went_only_near(&self, key: SetKey, position: u8) -> bool {
+        self.sets.get(&key).is_some_and(|set| set.timed.contains(position))
+    }
+
     pub fn on_echo(&mut self, key: SetKey, position: u8, now: Duration) {
         let Some(set) = self.sets.get_mut(&key) else { return };
         let is_first_try = set.echoed.insert(position) && set.timed.contains(position);
         set.timed_back += usize::from(is_first_try);
         if is_first_try && set.timed_back == set.near.len() / 4 {
             let late = now.saturating_sub(set.due).min(ECHO_WAIT / 4);
-            self.lateness = late.max(self.lateness.mul_f32(1.0 - 1.0 / SETS_OF_LOSS));
+            self.lateness = late.max(self.lateness.mul_f32(FADING));
         }
     }
 
@@ -213,9 +253,9 @@ impl<T> Reserve<T> {
         let mut suspects = std::mem::take(&mut self.doubted);
         while self.next_due().is_some_and(|due| due <= now) {
             let (key, set) = (self.order[self.judged], &self.sets[&self.order[self.judged]]);
-            if !set.counted.is_empty() {
-                let lost = set.counted.iter().filter(|&it| !set.echoed.contains(it)).count();
-                self.loss += (lost as f32 / set.counted.len() as f32 - self.loss) / SETS_OF_LOSS;
+            for &(position, _) in &set.near {
+                let kind = usize::from(!set.counted.contains(position));
+                self.losses[kind].add(!set.echoed.contains(position), POSITIONS_OF_LOSS[kind]);
             }
             self.judged += 1;
             suspects.push(key);
@@ -225,8 +265,8 @@ impl<T> Reserve<T> {
             (!set.is_released && set.due <= now && set.is_short()).then_some(())?;
             (set.is_released, self.held) = (true, self.held - set.held.len());
             let mut lost = Vec::from_iter(set.lost());
-            let coming = set.sent - lost.len() + set.held.len();
-            lost.truncate((set.data + 2 * MARGIN).saturating_sub(coming));
+            let coming = set.coming() + set.held.len();
+            lost.truncate(least_sent(set.data).saturating_sub(coming));
             set.timed = set.timed.iter().filter(|it| !lost.contains(it)).collect();
             Some(Release { key, held: std::mem::take(&mut set.held), lost })
         };

@@ -24,6 +24,8 @@ const REROUTED_PER_SET: usize = 20;
 /// 20 MB. Past half of it, a set keeps only what can be rerouted, and then it lasts a full load
 /// for a quarter of a second.
 const MOST_KEPT: usize = 16_384;
+/// As much again for the sets that are kept whole. That lasts a full load for 100 ms.
+const MOST_KEPT_WHOLE: usize = 16_384;
 /// Nearby relays have sent a set back by then. At peak load, 5 MB are younger.
 const DETACHED_AFTER: Duration = Duration::from_millis(10);
 /// A leader that hears nothing must not add much to everyone's load.
@@ -35,6 +37,7 @@ struct Watched<T> {
     handed_on: Positions,
     echoed: Positions,
     kept: BTreeMap<u8, T>,
+    is_kept_whole: bool,
     sent_at: Duration,
 }
 
@@ -54,7 +57,8 @@ pub struct Echoes<T> {
     judged: usize,
     /// The same for [`Self::detach_old`].
     detached: usize,
-    kept: usize,
+    /// Of the other sets, and of those that are kept whole.
+    kept: [usize; 2],
     /// Of the sets that have come back, the one sent last: when that was, and how long it took.
     latest: Option<(Duration, Duration)>,
     /// The last slot that had any rerouted, and how many.
@@ -64,24 +68,32 @@ pub struct Echoes<T> {
 impl<T> Default for Echoes<T> {
     fn default() -> Self {
         let (sets, order) = Default::default();
-        Self { sets, order, judged: 0, detached: 0, kept: 0, latest: None, rerouted: (0, 0) }
+        Self { sets, order, judged: 0, detached: 0, kept: [0; 2], latest: None, rerouted: (0, 0) }
     }
 }
 
 impl<T: Clone> Echoes<T> {
+    /// Whether every fragment of the set is kept until it is back. Call it before the set's first is sent.
+    pub fn keep_whole(&mut self, key: SetKey, now: Duration) -> bool {
+        let (has_room, set) = (self.kept[1] < MOST_KEPT_WHOLE, self.count(key, false, now));
+        set.is_kept_whole |= has_room && set.handed_on.is_empty();
+        set.is_kept_whole
+    }
+
     /// Notes that a fragment has left for its relay.
     pub fn on_sent(&mut self, key: SetKey, position: u8, is_data: bool, it: T, now: Duration) {
-        let kept = self.kept;
+        let kept = self.kept[0];
         let is_again = self.sets.get(&key).is_some_and(|set| set.handed_on.contains(position));
         let set = self.count(key, is_data && !is_again, now);
         set.handed_on.insert(position);
         let is_new = set.kept.insert(position, it).is_none();
         let is_over =
             kept >= MOST_KEPT || kept >= MOST_KEPT / 2 && set.kept.len() > REROUTED_PER_SET;
-        if is_new && is_over {
+        let is_whole = set.is_kept_whole;
+        if is_new && is_over && !is_whole {
             set.kept.pop_first();
         } else {
-            self.kept += usize::from(is_new);
+            self.kept[usize::from(is_whole)] += usize::from(is_new);
         }
     }
 
@@ -94,7 +106,7 @@ impl<T: Clone> Echoes<T> {
         let set = self.sets.entry(key).or_insert_with(|| {
             self.order.push_back((now, key));
             let (data_fragments, handed_on, echoed, kept) = Default::default();
-            Watched { data_fragments, handed_on, echoed, kept, sent_at: now }
+            Watched { data_fragments, handed_on, echoed, kept, is_kept_whole: false, sent_at: now }
         });
         set.data_fragments += usize::from(is_data);
         set
@@ -112,9 +124,10 @@ impl<T: Clone> Echoes<T> {
         let Some(set) = set else { return };
         let was_safe = set.is_safe();
         set.echoed.insert(position);
-        self.kept -= usize::from(set.kept.remove(&position).is_some());
+        let kept = &mut self.kept[usize::from(set.is_kept_whole)];
+        *kept -= usize::from(set.kept.remove(&position).is_some());
         if !was_safe && set.is_safe() {
-            self.kept -= std::mem::take(&mut set.kept).len();
+            *kept -= std::mem::take(&mut set.kept).len();
             self.latest = self.latest.max(Some((set.sent_at, now.saturating_sub(set.sent_at))));
         }
     }
@@ -174,7 +187,7 @@ impl<T: Clone> Echoes<T> {
             self.judged = self.judged.saturating_sub(1);
             self.detached = self.detached.saturating_sub(1);
             let set = self.sets.remove(&key).expect("each key in the order has its set");
-            self.kept -= set.kept.len();
+            self.kept[usize::from(set.is_kept_whole)] -= set.kept.len();
             if set.is_safe() {
                 continue;
             }
@@ -229,7 +242,7 @@ mod tests {
             echoes.take_reroutes(302 * MS),
             Vec::from_iter((44..64).rev().map(|at| (1, at)))
         );
-        assert_eq!((echoes.kept, echoes.next_deadline()), (0, None));
+        assert_eq!((echoes.kept, echoes.next_deadline()), ([0; 2], None));
     }
 
     #[test]
@@ -276,5 +289,12 @@ mod tests {
         let mut echoes = Echoes::default();
         (0..1000).for_each(|set| send(&mut echoes, set, 0));
         assert_eq!(echoes.sets.values().map(|set| set.kept.len()).sum::<usize>(), MOST_KEPT);
+        let mut is_whole =
+            |&set: &u32| (echoes.keep_whole(key(set), MS), send(&mut echoes, set, 0)).0;
+        assert_eq!((1000..2000).filter(&mut is_whole).count(), MOST_KEPT_WHOLE / 64);
+        assert_eq!(
+            echoes.sets.values().map(|set| set.kept.len()).sum::<usize>(),
+            MOST_KEPT + MOST_KEPT_WHOLE
+        );
     }
 }

@@ -245,12 +245,18 @@ impl<T: Own> Leading<T> {
             self.watch(fragment, hop, turn, now);
             return Some(hop);
         } else if !fragment.is_data() && self.reserve.can_hold(key, position, now) {
-            self.reserve.hold(key, fragment.clone());
+            let mut held = fragment.clone();
+            held.detach();
+            self.reserve.hold(key, held);
             return None;
         }
         self.liveness.on_steered(now);
         let is_trial = position % TRIAL_ONE_IN == TRIAL_ONE_IN - 1;
-        let near = self.near_hop(fragment, [is_trial, self.reserve.trusts_untried()], turn, now);
+        // Near relays may fail all at once, and the leader must then have all to send again.
+        let near = match self.echoes.keep_whole(key, now) {
+            true => self.near_hop(fragment, [is_trial, self.reserve.trusts_untried()], turn, now),
+            false => None,
+        };
         let fitness = |peer| match self.fitness(peer, turn, now) {
             Fitness::Silent if is_trial && self.silence.is_retried(turn.identity(peer), now) => {
                 Fitness::Busy

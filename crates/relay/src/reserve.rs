@@ -42,8 +42,8 @@ struct Set<T> {
     counted: Positions,
     echoed: Positions,
     /// Those that went to a near relay and to no other, and how many of them have come back.
-    timed: Positions,
-    timed_back: usize,
+    only_near: Positions,
+    only_near_back: usize,
     /// Those that came back, and that witnesses lack.
     unseen: Positions,
     held: Vec<T>,
@@ -56,13 +56,13 @@ impl<T> Set<T> {
     }
 
     fn lost(&self) -> impl Iterator<Item = u8> {
-        self.near.iter().map(|it| it.0).filter(|&it| !self.is_back(it))
+        self.only_near.iter().filter(|&it| !self.is_back(it))
     }
 
-    /// How many positions the other members can count on. What went down the tree is not due yet, and half of
+    /// How many positions the other members can count on. What went down the tree, or went again, is not due yet, and half of
     /// it may be lost.
     fn coming(&self) -> usize {
-        self.near.len() - self.lost().count() + (self.sent - self.near.len()) / 2
+        self.only_near.len() - self.lost().count() + (self.sent - self.only_near.len()) / 2
     }
 
     fn is_short(&self) -> bool {
@@ -161,7 +161,8 @@ impl<T> Reserve<T> {
     pub fn on_sent(&mut self, key: SetKey, position: u8, is_data: bool, now: Duration) {
         let set = self.sets.entry(key).or_insert_with(|| {
             self.order.push_back(key);
-            let (near, counted, echoed, timed, timed_back, unseen, held) = Default::default();
+            let (near, counted, echoed, only_near, only_near_back, unseen, held) =
+                Default::default();
             let (sent_at, due, first_parity, is_released) = (now, now, u8::MAX, false);
             Set {
                 sent_at,
@@ -172,8 +173,8 @@ impl<T> Reserve<T> {
                 near,
                 counted,
                 echoed,
-                timed,
-                timed_back,
+                only_near,
+                only_near_back,
                 unseen,
                 held,
                 is_released,
@@ -195,7 +196,7 @@ impl<T> Reserve<T> {
     ) {
         let Some(set) = self.sets.get_mut(&key) else { return };
         set.near.push((position, relay));
-        set.timed.insert(position);
+        set.only_near.insert(position);
         set.due = set.due.max(due);
         if counts {
             set.counted.insert(position);
@@ -213,14 +214,14 @@ impl<T> Reserve<T> {
 
     /// Whether it went to a near relay, and to no other since.
     pub fn went_only_near(&self, key: SetKey, position: u8) -> bool {
-        self.sets.get(&key).is_some_and(|set| set.timed.contains(position))
+        self.sets.get(&key).is_some_and(|set| set.only_near.contains(position))
     }
 
     pub fn on_echo(&mut self, key: SetKey, position: u8, now: Duration) {
         let Some(set) = self.sets.get_mut(&key) else { return };
-        let is_first_try = set.echoed.insert(position) && set.timed.contains(position);
-        set.timed_back += usize::from(is_first_try);
-        if is_first_try && set.timed_back == set.near.len() / 4 {
+        let is_first_try = set.echoed.insert(position) && set.only_near.contains(position);
+        set.only_near_back += usize::from(is_first_try);
+        if is_first_try && set.only_near_back == set.near.len() / 4 {
             let late = now.saturating_sub(set.due).min(ECHO_WAIT / 4);
             self.lateness = late.max(self.lateness.mul_f32(FADING));
         }
@@ -248,7 +249,7 @@ impl<T> Reserve<T> {
         JITTER + 2 * self.lateness
     }
 
-    /// The sets that are short. Each comes out at most once.
+    /// The sets that are short. One comes out again only if witnesses lack more of it.
     pub fn take_short(&mut self, now: Duration) -> Vec<Release<T>> {
         let mut suspects = std::mem::take(&mut self.doubted);
         while self.next_due().is_some_and(|due| due <= now) {
@@ -262,12 +263,13 @@ impl<T> Reserve<T> {
         }
         let release = |key| {
             let set = self.sets.get_mut(&key)?;
-            (!set.is_released && set.due <= now && set.is_short()).then_some(())?;
+            (set.due <= now && set.is_short()).then_some(())?;
             (set.is_released, self.held) = (true, self.held - set.held.len());
             let mut lost = Vec::from_iter(set.lost());
             let coming = set.coming() + set.held.len();
             lost.truncate(least_sent(set.data).saturating_sub(coming));
-            set.timed = set.timed.iter().filter(|it| !lost.contains(it)).collect();
+            set.only_near = set.only_near.iter().filter(|it| !lost.contains(it)).collect();
+            set.sent += set.held.len();
             Some(Release { key, held: std::mem::take(&mut set.held), lost })
         };
         let short = Vec::from_iter(suspects.into_iter().filter_map(release));

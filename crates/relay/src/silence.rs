@@ -17,6 +17,7 @@ use keelway_signature::PublicKey;
 use crate::hearing::Verdict;
 use crate::near::Standing;
 use crate::route::fragment_id;
+use crate::witness::REPORT_GAP;
 
 /// An echo may be this late: a relay gathers a run, and may first have to end a round.
 const MARGIN: Duration = Duration::from_millis(30);
@@ -30,7 +31,7 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(600);
 
 /// Nothing can clear a relay while another sends its fragments too, so an accusation lasts for about a turn.
 const HIDES_FOR: Duration = Duration::from_secs(2);
-/// After each accusation a relay is left to the tree's duty for twice as long, from [`HIDES_FOR`] up to this.
+/// Each time that most witnesses lack its fragment, a relay is left to the tree's duty for twice as long, from [`HIDES_FOR`] up to this.
 const MOST_SHUNNED: Duration = Duration::from_secs(64);
 /// A silent relay is tried again after twice as long each time, up to this.
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
@@ -59,8 +60,8 @@ struct Relay {
     last_sent_at: Duration,
     /// Until when its upload is probably full, going by its last echo.
     late_until: Duration,
-    /// The slot and run of its last fragment with a verdict, if witnesses lacked that.
-    doubted: Option<(u64, u32)>,
+    /// If witnesses lacked its last fragments: the slot and run of the first, and when that was found.
+    doubted: Option<((u64, u32), Duration)>,
     hides_until: Duration,
     /// From when, and for how long.
     shunned: (Duration, Duration),
@@ -192,22 +193,26 @@ impl Silence {
         true
     }
 
-    /// Notes what the witnesses say of a fragment. A run leaves in one batch and may be lost as one, so
-    /// doubts count only if they are of two runs in a row.
+    /// Notes what the witnesses say of a fragment. A run leaves in one batch and a report has many runs,
+    /// and either may be lost as one. So doubts count only if they last for two of each.
     pub fn on_verdict(&mut self, key: SetKey, position: u8, verdict: Verdict, now: Duration) {
         let expected = self.sets.get(&key).and_then(|set| set.positions.get(usize::from(position)));
         let Some(relay) = expected.and_then(|it| self.relays.get_mut(usize::from(it.carrier)))
         else {
             return;
         };
-        let is_lacked = matches!(verdict, Verdict::Doubted | Verdict::Hidden);
-        let run = is_lacked.then(|| (key.slot, fragment_id(key, position).run()));
-        let runs = std::mem::replace(&mut relay.doubted, run).zip(run);
-        if verdict == Verdict::Hidden || runs.is_some_and(|(last, this)| last != this) {
-            relay.hides_until = now + HIDES_FOR;
+        let run = (key.slot, fragment_id(key, position).run());
+        match verdict {
+            Verdict::Doubted | Verdict::Hidden => {
+                let (first_run, since) = *relay.doubted.get_or_insert((run, now));
+                if verdict == Verdict::Hidden || first_run != run && now >= since + 2 * REPORT_GAP {
+                    relay.hides_until = now + HIDES_FOR;
+                }
+            }
+            Verdict::Seen | Verdict::Unwitnessed => relay.doubted = None,
         }
         let (since, lasts) = relay.shunned;
-        if (verdict == Verdict::Unwitnessed || now < relay.hides_until) && now >= since + lasts {
+        if matches!(verdict, Verdict::Hidden | Verdict::Unwitnessed) && now >= since + lasts {
             let is_repeat = now < since + 2 * MOST_SHUNNED;
             relay.shunned = (now, (2 * lasts * is_repeat.into()).clamp(HIDES_FOR, MOST_SHUNNED));
         }

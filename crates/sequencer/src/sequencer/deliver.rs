@@ -38,7 +38,7 @@ const LEAST_RELEASE: Duration = Duration::from_millis(1);
 impl Sequencer {
     /// Limits the backlog's rate from now on, to the usual pace or to this one if it is higher. A replay has no use for that.
     pub fn pace_backlog(&mut self, bytes_per_us: u64) {
-        self.pace.get_or_insert_default().raise_to(bytes_per_us.max(keelway_log::switch!("KW_PACE", 0)));
+        self.pace.get_or_insert_default().raise_to(bytes_per_us);
     }
 
     /// Settles, and releases a fair share of the backlog. Call it before each commit.

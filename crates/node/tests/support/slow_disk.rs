@@ -123,8 +123,8 @@ impl DiskFile for SlowFile {
         self.0.sync()
     }
 
-    fn allocate(&self, len: u64) -> io::Result<()> {
-        self.0.allocate(len)
+    fn allocate(&self, len: u64, written_len: u64) -> io::Result<()> {
+        self.0.allocate(len, written_len)
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {

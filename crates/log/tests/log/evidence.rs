@@ -25,7 +25,7 @@ fn overlapping(seed: u64, syncs: Syncs) -> (SimDisk, Vec<Range<u32>>) {
     log.write_witnesses(syncs);
     log.append(b"first", "".into());
     log.commit().unwrap();
-    disk.open(&segment_name(0)).unwrap().allocate(OPTIONS.segment_bytes).unwrap();
+    disk.open(&segment_name(0)).unwrap().allocate(OPTIONS.segment_bytes, 0).unwrap();
     let mut log = start(&disk).unwrap();
     log.write_witnesses(syncs);
     let (mut commits, mut in_flight) = (Vec::new(), VecDeque::new());

@@ -1,6 +1,9 @@
 use std::sync::Arc;
 
-use keelway_log::{Log, LogError, LogReader, Options, Position, RealDisk};
+use keelway_log::{
+    BLOCK_BYTES, Blocks, Disk, Log, LogError, LogReader, Options, Position, RealDisk, Syncs,
+};
+use rustix::fs::{SeekFrom, seek};
 
 use crate::model::{Model, TINY, read_all};
 
@@ -63,6 +66,40 @@ fn a_light_log_stays_small() {
     let used: u64 =
         folder.path().read_dir().unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum();
     assert!(used < 1 << 20);
+}
+
+#[test]
+fn taking_room_keeps_what_a_file_holds_and_both_writes_of_a_commit_arrive() {
+    let (folder, block) = (tempfile::tempdir().unwrap(), BLOCK_BYTES as u64);
+    let file = RealDisk::open(&folder).unwrap().open_or_create("file").unwrap();
+    let [old, commit, witness] = [1, 2, 3].map(|it| Blocks::holding(&[it; BLOCK_BYTES]));
+    file.write_durably(0, &old).unwrap();
+    file.allocate(200 * block, 100 * block).unwrap();
+    file.write_both_durably([(150 * block, &commit), (99 * block, &witness)]).unwrap();
+    let mut expected = vec![0; 200 * BLOCK_BYTES];
+    for (at, byte) in [(0, 1), (150, 2), (99, 3)] {
+        expected[at * BLOCK_BYTES..][..BLOCK_BYTES].fill(byte);
+    }
+    assert!(file.read(0, 201 * BLOCK_BYTES).unwrap() == expected);
+}
+
+#[test]
+fn a_busy_logs_new_file_has_no_hole_among_its_witnesses() {
+    let folder = tempfile::tempdir().unwrap();
+    let options = Options { segment_bytes: 1 << 20, ..Options::new(7, 1 << 30) };
+    let mut log = Log::open(Arc::new(RealDisk::open(&folder).unwrap()), options).unwrap();
+    log.write_witnesses(Syncs::One);
+    // A log is busy if this takes under 2 s, which a stalled machine may need several tries for.
+    let next = folder.path().join("0000000001.segment");
+    while next.metadata().map_or(0, |it| it.len()) == 0 {
+        log.append(&[], vec![1; 128 << 10].into());
+        log.commit().unwrap();
+        keelway_pool::settle();
+    }
+    log.start_segment(vec![1; 100].into());
+    log.commit().unwrap();
+    let first_hole = seek(std::fs::File::open(next).unwrap(), SeekFrom::Hole(0)).unwrap();
+    assert!(first_hole >= log.reader().end().offset().into(), "a hole at {first_hole}");
 }
 
 /// Files are reused under the readers' feet, which must never look like damage or give other bytes.

@@ -238,6 +238,16 @@ impl Ancestry {
     /// Settles the debts on these slots, which are in order, and returns the slots that the reader
     /// must be told of. The `held` ones are left out, and a debt stays while one of its holes is held.
     pub fn settle(&mut self, due: &[u64], held: &SlotSet) -> SlotSet {
+        self.settle_at_most(usize::MAX, due, held).unwrap_or_else(|holes| holes)
+    }
+
+    /// Like [`Self::settle`]. If those slots are in more than `most` runs, it returns them as an error, and the debts stay.
+    pub fn settle_at_most(
+        &mut self,
+        most: usize,
+        due: &[u64],
+        held: &SlotSet,
+    ) -> Result<SlotSet, SlotSet> {
         let (mut missing, mut settled) = (SlotSet::default(), Vec::new());
         let mut walks = BTreeMap::new();
         for &slot in due.iter().rev() {
@@ -252,7 +262,8 @@ impl Ancestry {
             }
             settled.extend((!*is_held).then_some(slot));
         }
-        settled.iter().for_each(|slot| _ = self.owed.remove(slot));
+        let is_too_much = missing.runs().len() > most;
+        settled.iter().filter(|_| !is_too_much).for_each(|slot| _ = self.owed.remove(slot));
         // The missing ancestors may go on below the floor. Keep a debt there, in case the floor falls
         // later.
         let mut lowest = due.iter().unique_by(|&&slot| self.seats.of(slot));
@@ -261,10 +272,18 @@ impl Ancestry {
         {
             self.owed.entry(under).or_default();
         }
+        if is_too_much {
+            return Err(missing);
+        }
+        self.note_all_ended(&missing);
+        Ok(missing)
+    }
+
+    /// Like [`Self::note_ended`], for many runs.
+    pub fn note_all_ended(&mut self, slots: &SlotSet) {
         // A seat that was long empty has thousands of holes, and filling each alone would move all runs above it.
-        self.ended.insert_runs(missing.within(0..u64::MAX));
-        missing.runs().for_each(|run| self.note_ended(run));
-        missing
+        self.ended.insert_runs(slots.within(0..u64::MAX));
+        slots.runs().for_each(|run| self.note_ended(run));
     }
 
     /// The highest slot below `end` that may hold a missing ancestor, among the debts whose timer passes `test`.

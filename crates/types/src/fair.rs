@@ -367,8 +367,16 @@ impl Pace {
 
     /// Counts work of this cost.
     pub fn charge(&mut self, bytes: usize, now: Duration) {
-        let bytes_per_us = Self::BYTES_PER_US.max(self.raised_bytes_per_us);
-        self.bucket.charge(Duration::from_nanos(bytes as u64 * 1000 / bytes_per_us), now);
+        self.bucket.charge(self.time_for(bytes), now);
+    }
+
+    /// Says that no more than this is left of the work that was counted.
+    pub fn note_left(&mut self, bytes: usize, now: Duration) {
+        self.bucket.cap(self.time_for(bytes), now);
+    }
+
+    fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_nanos(bytes as u64 * 1000 / Self::BYTES_PER_US.max(self.raised_bytes_per_us))
     }
 
     /// From when more may go, if it may be `burst` ahead.

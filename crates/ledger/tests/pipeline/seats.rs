@@ -121,6 +121,63 @@ fn a_whole_default_window_is_held_and_only_the_missed_block_and_its_neighbours_e
 }
 
 #[test]
+fn the_gaps_of_a_long_empty_seat_come_in_parts_and_a_crash_or_a_block_among_them_loses_none() {
+    const ROUNDS: u64 = 600;
+    let is_empty = |slot: &u64| slot % SEATS == 5;
+    for crashes in [false, true] {
+        let mut chain = Chain::new(MemoryLimits::default(), WindowSettings::slots(1_600, 160));
+        let step = |rig: &mut Rig| {
+            let (books, shared) = (&mut rig.pipeline.books, &rig.pipeline.shared);
+            let logged = books.step(shared, |_| rig.setup.window, || rig.now).unwrap().logged;
+            rig.logged.extend(logged);
+        };
+        let gaps = |chain: &Chain| {
+            chain.slots_with(|event| match event {
+                Event::Gap { start, end } if start >= FIRST_ROUND * SEATS => Some(start..end),
+                _ => None,
+            })
+        };
+        let missed = slots_of(FIRST_ROUND + ROUNDS).start + 5;
+        let mut rounds = FIRST_ROUND..FIRST_ROUND + 2 * ROUNDS;
+        let mut run_round = |chain: &mut Chain| {
+            let round = rounds.next().expect("the gaps are overdue");
+            chain.begin_round(round);
+            let slots = slots_of(round).filter(|it| !is_empty(it) || *it >= missed);
+            let mut blocks = Vec::from_iter(slots.map(|slot| (slot, chain.sign(slot, 1))));
+            blocks.retain(|&(slot, _)| slot != missed);
+            let packets = Vec::from_iter(blocks.into_iter().flat_map(|(_, packets)| packets));
+            let is_queued = chain.rig.pipeline.books.sequencer().has_backlog();
+            chain.rig.send(&packets);
+            step(&mut chain.rig);
+            is_queued
+        };
+        while !run_round(&mut chain) && gaps(&chain).is_empty() {}
+        assert!(gaps(&chain).is_empty(), "they came at once");
+        chain.rig.now.monotonic += Duration::from_millis(1);
+        step(&mut chain.rig);
+        assert!((100..=128).contains(&gaps(&chain).runs().len()));
+
+        // The window may still take a block in one of the highest holes.
+        let late = missed - SEATS;
+        let window = chain.rig.setup.window;
+        chain.rig.move_window(Window { first: late, expire_below: late, ..window });
+        let head = std::mem::replace(&mut chain.heads[5], (late - 1, [7; 32]));
+        let packets = chain.sign(late, 2);
+        chain.heads[5] = head;
+        chain.rig.send(&packets[..1]);
+        if crashes {
+            chain.rig.crash_and_start();
+        }
+        while !gaps(&chain).contains(missed) {
+            run_round(&mut chain);
+        }
+        let empty = (FIRST_ROUND * SEATS..=missed).filter(is_empty);
+        assert_eq!(gaps(&chain), empty.filter(|&slot| slot != late).collect());
+        chain.rig.pipeline.books.sequencer().check_invariants();
+    }
+}
+
+#[test]
 fn seats_that_finish_no_block_keep_few_slots_open_and_cost_the_others_none() {
     let mut chain = Chain::new(MemoryLimits::default(), WindowSettings::default());
     let (slow_slot, mut slow_end) = (FIRST_ROUND * SEATS + 7, Vec::new());

@@ -3,6 +3,9 @@
 //! Consumers read in log order, and one packet can release a whole slot's ranges or close a slot
 //! of 16,384 incomplete sets. So a set releases only itself at once, and only while its slot costs
 //! no more than its packets pay for. The rest joins a backlog, which slots share at a limited pace.
+//!
+//! That pace is the slowest consumer's that the node is built for. Consumers that show themselves faster get
+//! the ranges' bytes as fast as they read them, but events never come faster, since they cost the ledger too.
 
 use std::time::Duration;
 
@@ -30,6 +33,8 @@ const JOINED_READ_BYTES: usize = 256 << 10;
 const BYTES_PER_READ_US: usize = 200;
 /// How far a slot whose packets pay may run ahead of the pace: 23 MB, of which expensive slots may have taken 3.
 const PAID_BURST: Duration = Duration::from_millis(38);
+/// The most that one event is likely to cost: a range of the largest set.
+const LARGEST_EVENT_BYTES: usize = 72 << 10;
 /// Covers the live ranges between two releases.
 const MOST_LIVE_SHARE: usize = 1 << 20;
 /// The backlog is looked at again when this much more may be released.
@@ -39,6 +44,13 @@ impl Sequencer {
     /// Limits the backlog's rate from now on, to the usual pace or to this one if it is higher. A replay has no use for that.
     pub fn pace_backlog(&mut self, bytes_per_us: u64) {
         self.pace.get_or_insert_default().raise_to(bytes_per_us);
+        self.event_pace.raise_to(bytes_per_us);
+    }
+
+    /// Says that no consumer has more than so many events left to read, which may let the backlog go sooner.
+    pub fn note_unread_events(&mut self, events: u64, now: Duration) {
+        let bytes = events.min(u32::MAX.into()) as usize * LARGEST_EVENT_BYTES;
+        self.pace.iter_mut().for_each(|pace| pace.note_left(bytes, now));
     }
 
     /// Settles, and releases a fair share of the backlog. Call it before each commit.
@@ -46,13 +58,16 @@ impl Sequencer {
         self.backlog.advance(now.monotonic);
         self.settle(now, store);
         self.free_closing_sets();
+        self.log_queued_gaps(&mut Turn { now, store });
         for _ in 0..TURNS_PER_COMMIT {
             let next = self.next_turn(now.monotonic).filter(|&(due, _)| due <= now.monotonic);
             let Some((_, slot)) = next else { break };
             self.backlog.pop_of(slot);
             let turn = &mut Turn { now, store };
-            let cost = self.go_on_closing(slot, EVENTS_PER_TURN, turn)
-                + self.release(slot, |released, _| released < EVENTS_PER_TURN, turn);
+            let closing_cost = self.go_on_closing(slot, EVENTS_PER_TURN, turn);
+            let (cost, data_bytes) = self.release(slot, |count, _| count < EVENTS_PER_TURN, turn);
+            let cost = cost + closing_cost;
+            self.event_pace.charge(cost - data_bytes, now.monotonic);
             self.backlog.note_turn(slot, cost);
             self.charge_pace(cost, now.monotonic);
             self.live_share = (self.live_share + cost).min(MOST_LIVE_SHARE);
@@ -61,7 +76,7 @@ impl Sequencer {
 
     /// Whether [`Sequencer::prepare_commit`] has work now or later, even if no report comes.
     pub fn has_backlog(&self) -> bool {
-        self.backlog.items() > 0
+        self.backlog.items() > 0 || self.queued_gaps.due().is_some()
     }
 
     /// The logged sets that wait for an earlier one, or for their turn.
@@ -71,8 +86,9 @@ impl Sequencer {
 
     /// The monotonic time from which [`Sequencer::prepare_commit`] has work.
     pub fn backlog_due(&self) -> Option<Duration> {
-        self.next_turn(Duration::ZERO)
-            .map(|(due, _)| if due.is_zero() { due } else { due + LEAST_RELEASE })
+        let turn = self.next_turn(Duration::ZERO);
+        let turn = turn.map(|(due, _)| if due.is_zero() { due } else { due + LEAST_RELEASE });
+        turn.into_iter().chain(self.queued_gaps.due()).min()
     }
 
     fn next_turn(&self, now: Duration) -> Option<(Duration, u64)> {
@@ -81,7 +97,11 @@ impl Sequencer {
             // slots that pay their way could keep the pace so far ahead that it never came.
             let is_paid = self.is_paid_for(slot) || self.backlog.is_shared_turn();
             let burst = if is_paid { PAID_BURST } else { Pace::SPARE_BURST };
-            Some(self.pace.as_ref().map_or(Duration::ZERO, |pace| pace.due(burst)))
+            Some(
+                self.pace
+                    .as_ref()
+                    .map_or(Duration::ZERO, |pace| pace.due(burst).max(self.event_pace.due(burst))),
+            )
         })
     }
 
@@ -107,7 +127,7 @@ impl Sequencer {
         may_go: impl Fn(usize, u32) -> bool,
         turn: &mut Turn<'_>,
     ) {
-        let (cost, now) = (self.release(slot, may_go, turn), turn.now.monotonic);
+        let ((cost, _), now) = (self.release(slot, may_go, turn), turn.now.monotonic);
         self.backlog.note_overtaking(cost);
         if self.is_into_burst(now) {
             let shared = cost.min(self.live_share);
@@ -127,16 +147,17 @@ impl Sequencer {
     }
 
     /// Releases ranges while `may_go`, given how many went and the next one's start, unless the slot
-    /// is waiting for its turn. Returns their cost. Nothing of the slot may be unsettled.
+    /// is waiting for its turn. Returns their cost, and their bytes, which are part of it. Nothing of the slot may be unsettled.
     fn release(
         &mut self,
         slot: u64,
         may_go: impl Fn(usize, u32) -> bool,
         turn: &mut Turn<'_>,
-    ) -> usize {
-        let (mut cost, mut last_set, mut last_read) = (0, None::<Position>, None::<Position>);
+    ) -> (usize, usize) {
+        let (mut cost, mut data_bytes) = (0, 0);
+        let (mut last_set, mut last_read) = (None::<Position>, None::<Position>);
         if self.backlog.cost_of(slot) > 0 || self.awaits_evidence(slot) {
-            return cost;
+            return (0, 0);
         }
         for released in 0.. {
             let next = self.slots.get(&slot).and_then(|state| state.next_event(turn.store));
@@ -163,6 +184,7 @@ impl Sequencer {
                     }
                     cost +=
                         least.max(bytes as usize + least.min(READ_BYTES) / 2) + self.event_cost();
+                    data_bytes += bytes as usize;
                     // Consumers are behind, so it may have left memory by the time that they get to it.
                     if is_apart && !is_read && self.is_into_burst(turn.now.monotonic) {
                         cost += READ_BYTES.min(bytes as usize) / 2;
@@ -179,7 +201,7 @@ impl Sequencer {
             }
         }
         self.backlog.charge(slot, cost);
-        cost
+        (cost, data_bytes)
     }
 
     /// What a `drop` or a `conflict` is charged. No packet pays for these, so they may take only

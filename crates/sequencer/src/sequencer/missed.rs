@@ -204,7 +204,7 @@ impl Sequencer {
         owed.retain(|&slot| !self.is_open(slot));
         let mut held = if excess == 0 { self.held_open.clone() } else { SlotSet::default() };
         self.spared.runs().for_each(|run| held.insert_slots(run));
-        self.log_gaps(&owed, &held, turn);
+        self.settle_debts(&owed, &held, turn);
     }
 
     /// Takes on what any record says of links, gaps and the host.
@@ -271,24 +271,6 @@ impl Sequencer {
 
     fn lowest_seen(&self) -> Option<u64> {
         self.slots.keys().next().copied().into_iter().chain(self.closed.first()).min()
-    }
-
-    /// Logs a gap for each hole under these owed slots, which are in order, but for the `held` slots.
-    fn log_gaps(&mut self, slots: &[u64], held: &SlotSet, turn: &mut Turn<'_>) {
-        let holes = self.ancestry.settle(slots, held);
-        // Slots that are left out because they were seen must still have been seen after a crash.
-        let ends = slots.iter().copied().chain(holes.runs().map(|hole| *hole.start()));
-        let mut passed = SlotSet::default();
-        passed.insert_runs(ends.map(|end| self.ancestry.anchor_under(end)..end));
-        let tracked = passed.runs().flat_map(|run| self.slots.range(run));
-        let unlogged = tracked.filter(|(_, state)| state.first_segment.is_none());
-        for slot in Vec::from_iter(unlogged.map(|(&slot, _)| slot)) {
-            self.log_one_claim(slot, turn);
-        }
-        for Range { start, end } in holes.within(0..u64::MAX) {
-            self.append(Record::GivenUp { start, end }, Bytes::new(), turn);
-            self.emit(Event::Gap { start, end }, Bytes::new(), turn);
-        }
     }
 
     /// A log without a `Floor` record has no `GivenUp` records for its gaps either. This makes those gaps

@@ -14,6 +14,7 @@ mod conflicts;
 mod deliver;
 mod disown;
 mod entrance;
+mod gaps;
 mod invariants;
 mod late;
 mod links;
@@ -139,6 +140,8 @@ pub struct Sequencer {
     backlog: FairQueue<()>,
     /// `None` if the backlog has no limit.
     pace: Option<Pace>,
+    /// What the backlog's events cost without their data. No consumer's speed lifts this.
+    event_pace: Pace,
     /// What the backlog has lately released, less the live ranges that were charged against that.
     live_share: usize,
     closing: BTreeMap<u64, close::Drops>,
@@ -174,6 +177,7 @@ pub struct Sequencer {
     closed: SlotSet,
     missed: Missed,
     ancestry: Ancestry,
+    queued_gaps: gaps::QueuedGaps,
     /// When each tracked slot was first seen, as a [`Window::waited`](keelway_types::Window::waited).
     timers: BTreeMap<u64, Duration>,
     carried: BTreeMap<u64, carried::Carried>,

@@ -56,7 +56,8 @@ async fn missing_block(node: &NodeHandle) -> Option<BlockName> {
     let (chain, archive) = (node.core.history.lock().chain.clone(), node.core.archive.clone());
     // The ledger answers once it has noted all that it has logged.
     node.core.with_ledger(|_| ()).await?;
-    let missing = chain.lock().loggable_ancestor?;
+    let schedule = node.core.schedule();
+    let missing = chain.lock().missing_ancestor(None, &schedule)?.loggable?;
     let children = run(Queue::Upkeep, move || archive.children(missing.slot)).await.ok()?;
     let link = children.iter().find(|it| Block::new(it.parent, &it.id) == missing)?;
     Some((link.parent, link.id))

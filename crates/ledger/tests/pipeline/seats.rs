@@ -126,7 +126,9 @@ fn the_gaps_of_a_long_empty_seat_come_in_parts_and_a_crash_or_a_block_among_them
     let is_empty = |slot: &u64| slot % SEATS == 5;
     for crashes in [false, true] {
         let mut chain = Chain::new(MemoryLimits::default(), WindowSettings::slots(1_600, 160));
-        let step = |rig: &mut Rig| {
+        let step = |rig: &mut Rig, packets: &[Vec<u8>]| {
+            let packets = Vec::from_iter(packets.iter().map(|it| from_network(it)));
+            rig.pipeline.ingest(&packets, rig.now, keelway_intake::Load::Normal);
             let (books, shared) = (&mut rig.pipeline.books, &rig.pipeline.shared);
             let logged = books.step(shared, |_| rig.setup.window, || rig.now).unwrap().logged;
             rig.logged.extend(logged);
@@ -141,30 +143,35 @@ fn the_gaps_of_a_long_empty_seat_come_in_parts_and_a_crash_or_a_block_among_them
         let mut rounds = FIRST_ROUND..FIRST_ROUND + 2 * ROUNDS;
         let mut run_round = |chain: &mut Chain| {
             let round = rounds.next().expect("the gaps are overdue");
-            chain.begin_round(round);
+            let Chain { rig, tracker, schedule, .. } = chain;
+            rig.now = at(round);
+            tracker.follow(rig.pipeline.books.sequencer(), schedule, rig.now);
+            rig.setup.window = tracker.window(rig.now);
+            rig.pipeline.worker.window = rig.setup.window;
             let slots = slots_of(round).filter(|it| !is_empty(it) || *it >= missed);
             let mut blocks = Vec::from_iter(slots.map(|slot| (slot, chain.sign(slot, 1))));
             blocks.retain(|&(slot, _)| slot != missed);
-            let packets = Vec::from_iter(blocks.into_iter().flat_map(|(_, packets)| packets));
-            let is_queued = chain.rig.pipeline.books.sequencer().has_backlog();
-            chain.rig.send(&packets);
-            step(&mut chain.rig);
-            is_queued
+            step(&mut chain.rig, &Vec::from_iter(blocks.into_iter().flat_map(|it| it.1)));
         };
-        while !run_round(&mut chain) && gaps(&chain).is_empty() {}
-        assert!(gaps(&chain).is_empty(), "they came at once");
+        let is_told_soon = |chain: &Chain| {
+            let sequencer = chain.rig.pipeline.books.sequencer();
+            chain.rig.setup.window.tip > missed && sequencer.has_backlog()
+        };
+        while !is_told_soon(&chain) {
+            run_round(&mut chain);
+        }
+        assert!(gaps(&chain).is_empty());
         chain.rig.now.monotonic += Duration::from_millis(1);
-        step(&mut chain.rig);
+        step(&mut chain.rig, &[]);
         assert!((100..=128).contains(&gaps(&chain).runs().len()));
 
-        // The window may still take a block in one of the highest holes.
+        // A window that reaches further back takes a set in one of the highest holes.
         let late = missed - SEATS;
-        let window = chain.rig.setup.window;
-        chain.rig.move_window(Window { first: late, expire_below: late, ..window });
+        chain.rig.pipeline.worker.window = Window::around(late);
         let head = std::mem::replace(&mut chain.heads[5], (late - 1, [7; 32]));
         let packets = chain.sign(late, 2);
         chain.heads[5] = head;
-        chain.rig.send(&packets[..1]);
+        step(&mut chain.rig, &packets[..1]);
         if crashes {
             chain.rig.crash_and_start();
         }

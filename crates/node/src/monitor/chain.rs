@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_api::Latencies;
+use keelway_fragment::Schedule;
 use keelway_sequencer::Sequencer;
 use keelway_types::{Block, Event, Now, Record};
 
@@ -33,6 +34,15 @@ struct Outcome {
     wait: Duration,
 }
 
+#[derive(Clone, Copy)]
+pub struct MissingAncestor {
+    slot: u64,
+    /// It is not just the parent of the first block that the node heard.
+    is_inside: bool,
+    /// The newest block from it down that the log could take.
+    pub loggable: Option<Block>,
+}
+
 /// What the ledger's thread notes of each durable record.
 #[derive(Default)]
 pub struct Chain {
@@ -40,11 +50,8 @@ pub struct Chain {
     /// The blocks that count only once their torn sets are back.
     torn: Vec<Link>,
     outcomes: BTreeMap<u64, Outcome>,
-    pub missing_ancestor: Option<Block>,
-    /// It is not just the parent of the first block that the node heard.
-    is_missing_inside: bool,
-    /// The newest missing ancestor that the log could take.
-    pub loggable_ancestor: Option<Block>,
+    /// At most one for each seat.
+    missing: Vec<MissingAncestor>,
     owed_slots: u64,
     gaps: u64,
     late_blocks: u64,
@@ -105,6 +112,24 @@ impl Chain {
             .collect()
     }
 
+    /// The one above `root` that most likely is a real loss.
+    pub fn missing_ancestor(
+        &self,
+        root: Option<u64>,
+        schedule: &Schedule,
+    ) -> Option<MissingAncestor> {
+        let missing = self.missing.iter().copied().filter(|it| Some(it.slot) > root);
+        missing.max_by_key(|it| (it.is_inside, !self.is_one_keys_word(it.slot, schedule), it.slot))
+    }
+
+    /// A key can keep its seat for many rounds, and build on a block that it has shown to nobody.
+    fn is_one_keys_word(&self, slot: u64, schedule: &Schedule) -> bool {
+        let seats = self.descent.seats;
+        let later = self.outcomes.range(slot..).filter(|it| it.1.has_block).map(|it| *it.0);
+        let mut own = later.filter(|&it| seats.of(it) == seats.of(slot));
+        seats.at(slot) > 1 && own.all(|it| schedule.leader(it) == schedule.leader(slot))
+    }
+
     fn note_block(&mut self, (block, parent): Link, is_torn: bool) {
         match is_torn {
             true => self.torn.push((block, parent)),
@@ -130,12 +155,11 @@ impl Chain {
                 || sequencer.is_block_torn(slot)
                 || sequencer.late_conflicts().any(|((of, _), _)| of == slot)
         };
-        let missing = self.descent.common_ends(last).filter(is_lacking);
-        self.missing_ancestor = missing.max_by_key(|&it| (is_inside(it), it.slot));
-        self.is_missing_inside = self.missing_ancestor.is_some_and(is_inside);
-        let lacks = |slot| sequencer.lacks_block(slot);
-        self.loggable_ancestor =
-            self.missing_ancestor.and_then(|end| self.descent.first_lacking(end, lacks));
+        let missing = self.descent.common_ends(last).filter(is_lacking).map(|end| {
+            let loggable = self.descent.first_lacking(end, |slot| sequencer.lacks_block(slot));
+            MissingAncestor { slot: end.slot, is_inside: is_inside(end), loggable }
+        });
+        self.missing = missing.collect();
         self.owed_slots = sequencer.owed_slots().count() as u64;
     }
 }

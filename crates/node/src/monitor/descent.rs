@@ -80,6 +80,7 @@ impl Descent {
     pub fn first_lacking(&self, end: Block, lacks: impl Fn(u64) -> bool) -> Option<Block> {
         let is_missing = |it: &Block| lacks(it.slot) || self.has_rival_of(*it);
         let below = |end: &Block| {
+            self.has_rival_of(*end).then_some(())?;
             let common = self.common_ends(end.slot.checked_sub(1)?).find(is_missing);
             common.or(self.blocks.get(&end.slot)?.end.filter(is_missing))
         };

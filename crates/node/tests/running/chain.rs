@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Shape};
+use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Keypair, Shape};
 use keelway_node::proto::ChainStatus;
-use keelway_node::{HistoryItem, Node, NodeStatus};
+use keelway_node::{HistoryItem, Host, Node, NodeStatus, Schedule, Settings};
 
 use crate::rig::{CHAIN, Rig, TIP, wait_for};
 use crate::support::StoreRoot;
@@ -243,4 +243,35 @@ async fn a_hole_is_needed_only_by_a_host_or_by_a_follower_that_reaches_it() {
     }
     node.store_root(Some(missing - 1));
     assert_eq!(told(), (Some(missing), true));
+}
+
+#[tokio::test]
+async fn a_seat_whose_one_key_builds_on_its_own_unseen_block_hides_no_other_seats_hole() {
+    let (mut rig, first) = (Rig::new(1), (TIP - 40) / 2 * 2);
+    rig.settings.proposers = vec!["2".parse().unwrap()];
+    // Two keys take turns in the even seat, and one has the odd seat.
+    let keys = [1, 2, 3].map(|seed| Keypair::from_seed([seed; 32]));
+    let key = |slot: u64| &keys[[0, 2, 1, 2][slot as usize % 4]];
+    let schedule = Schedule::from_leaders((0..2 * TIP).map(|slot| (slot, key(slot).public())));
+    let settings = Settings { schedule: Default::default(), ..rig.settings.clone() };
+    let node = Node::start_with(settings, Host { schedule: Some(schedule), ..Host::default() });
+    let (node, mut heads, holes) = (node.unwrap(), [[9; 32]; 2], [first + 6, first + 9]);
+    node.set_tip(Some(TIP));
+    node.store_root(Some(first - 1));
+    for slot in first..TIP {
+        let head = &mut heads[slot as usize % 2];
+        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 2, parent_id: *head };
+        let block =
+            BlockEncoder::new(plan).finish(key(slot), Shape::STANDARD, &[1]).next().unwrap();
+        *head = block.root;
+        if !holes.contains(&slot) {
+            lead(&node, &block).await;
+        }
+    }
+    let told =
+        |status: &NodeStatus| (chain(status).missing_ancestor, chain(status).ancestor_needed);
+    let status = wait_for(&node, |it| it.blocks == TIP - first - 2);
+    assert_eq!(told(&status), (Some(holes[0]), true));
+    node.store_root(Some(holes[0]));
+    assert_eq!(told(&node.status()), (Some(holes[1]), false));
 }

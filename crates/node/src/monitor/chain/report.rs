@@ -17,25 +17,21 @@ use crate::monitor::descent::most_blocks;
 
 /// The lock is held only for copies, since the ledger's thread needs it after each commit.
 pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatus {
-    let (schedule, seats) = (core.schedule(), core.window().seats);
+    let schedule = core.schedule();
     let first_live = timing.slot_before(core.window().tip, core.now().monotonic).saturating_add(1);
     let (host, followed) = (core.tip.lock().host(), core.feed.lowest_followed());
     let chain = core.history.lock().chain.clone();
     let chain = chain.lock();
     let Chain { owed_slots, gaps, late_blocks, .. } = *chain;
-    let hole = chain.missing_ancestor.map(|it| it.slot).filter(|&slot| Some(slot) > root);
+    let missing = chain.missing_ancestor(root, &schedule);
+    let hole = missing.map(|it| it.slot);
     // A node joins a running chain somewhere. It lacks what came before only if someone has asked for that.
-    let is_inside = hole.is_some() && chain.is_missing_inside;
+    let is_inside = missing.is_some_and(|it| it.is_inside);
     let is_asked_for =
         hole.is_some_and(|slot| host.root.is_some() || followed.is_some_and(|it| it <= slot));
     let missing_ancestor = hole.filter(|_| is_inside || is_asked_for);
     let is_told_tip = core.settings.takes_tip_from_rpc() || core.settings.takes_tip_from_upstream();
-    // A key can keep its seat for many rounds, and build on a block that it has shown to nobody.
-    let is_one_keys_word = hole.filter(|&slot| seats.at(slot) > 1).is_some_and(|slot| {
-        let later = chain.outcomes.range(slot..).filter(|it| it.1.has_block).map(|it| *it.0);
-        let mut own = later.filter(|&it| seats.of(it) == seats.of(slot));
-        own.all(|it| schedule.leader(it) == schedule.leader(slot))
-    });
+    let is_one_keys_word = hole.is_some_and(|slot| chain.is_one_keys_word(slot, &schedule));
     let ancestor_needed =
         (is_asked_for || is_inside && host.tip.is_some() && !is_told_tip) && !is_one_keys_word;
     // The repair of earlier slots is this node's catching up, and no leader's trouble.

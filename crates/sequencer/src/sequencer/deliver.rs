@@ -33,8 +33,6 @@ const JOINED_READ_BYTES: usize = 256 << 10;
 const BYTES_PER_READ_US: usize = 200;
 /// How far a slot whose packets pay may run ahead of the pace: 23 MB, of which expensive slots may have taken 3.
 const PAID_BURST: Duration = Duration::from_millis(38);
-/// The most that one event is likely to cost: a range of the largest set.
-const LARGEST_EVENT_BYTES: usize = 72 << 10;
 /// Covers the live ranges between two releases.
 const MOST_LIVE_SHARE: usize = 1 << 20;
 /// The backlog is looked at again when this much more may be released.
@@ -49,7 +47,8 @@ impl Sequencer {
 
     /// Says that no consumer has more than so many events left to read, which may let the backlog go sooner.
     pub fn note_unread_events(&mut self, events: u64, now: Duration) {
-        let bytes = events.min(u32::MAX.into()) as usize * LARGEST_EVENT_BYTES;
+        let bytes =
+            events.min(u32::MAX.into()) as usize * (self.largest_range_bytes + self.event_cost());
         self.pace.iter_mut().for_each(|pace| pace.note_left(bytes, now));
     }
 
@@ -185,6 +184,7 @@ impl Sequencer {
                     cost +=
                         least.max(bytes as usize + least.min(READ_BYTES) / 2) + self.event_cost();
                     data_bytes += bytes as usize;
+                    self.largest_range_bytes = self.largest_range_bytes.max(bytes as usize);
                     // Consumers are behind, so it may have left memory by the time that they get to it.
                     if is_apart && !is_read && self.is_into_burst(turn.now.monotonic) {
                         cost += READ_BYTES.min(bytes as usize) / 2;

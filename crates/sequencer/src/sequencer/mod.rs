@@ -142,6 +142,8 @@ pub struct Sequencer {
     pace: Option<Pace>,
     /// What the backlog's events cost without their data. No consumer's speed lifts this.
     event_pace: Pace,
+    /// In this run.
+    largest_range_bytes: usize,
     /// What the backlog has lately released, less the live ranges that were charged against that.
     live_share: usize,
     closing: BTreeMap<u64, close::Drops>,

@@ -1,6 +1,6 @@
 # 9820: a seat that was long empty gives a burst of gaps
 
-Status: open
+Status: fixed
 
 Found by a model that read the code.
 
@@ -10,4 +10,10 @@ Found by a model that read the code.
 
 **Cause.** The missing block's ancestors may be in any of those slots, and a gap can't span the other seats' blocks.
 
-**A fix to try.** Release a debt's gaps through the sequencer's backlog.
+**Fix.** Over 128 such gaps wait in a queue, which gives 128 a millisecond, so the most take half a second. The lowest go first, since a search from the debt stops at slots that have ended. The debt stays until the queue is empty, so a restart finds the rest.
+
+**Not chosen.** The backlog would charge them to the leader of the missing slot, whom a liar can pick. Searching again at each tick would take the search's time each time.
+
+**What stays.** The search itself is one step, of up to 47 ms for 65,000 holes.
+
+**Test.** `the_gaps_of_a_long_empty_seat_come_in_parts_and_a_crash_or_a_block_among_them_loses_none`.

@@ -6,10 +6,13 @@ Found by a model that read the code.
 
 **Trigger.** A key holds a seat for nine rounds or more, and builds on a block of its own that it has not finished.
 
-**How it shows.** `status` warns of that block. That is true of the seat, but no node can mend it, and it can hide another seat's missing ancestor from the status. Streams and readiness are not affected.
+**How it shows.** `status` warns of that block. That is true of the seat, but no node can mend it. Streams and readiness are not affected.
 
 **Cause.** An ancestor counts as missing once most of its seat's newest 16 blocks descend from it. With one seat those are by three leaders or more, but a seat may stay with one key.
 
 **Done so far.** While all later blocks of the seat are by that same key, `status` only warns and `ancestor_missing` stays 0. So a real loss in such a seat raises no alert either.
 
-**A fix to try.** Report each seat by itself, and ask peers whether they have the block.
+Such a seat no longer hides another seat's missing ancestor, from the status or from a spare's search: the node keeps one for each seat, and names first one that several keys build on.
+`a_seat_whose_one_key_builds_on_its_own_unseen_block_hides_no_other_seats_hole` tests that.
+
+**A fix to try.** Ask peers whether they have the block.

@@ -54,4 +54,4 @@ Later a second cause turned up: peers priced a poll by its slots, which left tra
 
 ## Left as it was
 
-A follower's list still has 32,768 entries, which is the 100 s that 16 seats need. The fill still keeps plain runs ([bug 9861](bugs/9861-fill-takes-one-seats-outage-for-many.md)).
+A follower's list still has 32,768 entries, which is the 100 s that 16 seats need. The fill's plain runs were [bug 9861](bugs/9861-fill-takes-one-seats-outage-for-many.md).

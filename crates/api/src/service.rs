@@ -11,9 +11,9 @@ use keelway_proto::{
     BlockPart, CHAIN_HEADER, EventBatch, FetchBlockRequest, FollowBatch, FollowRequest,
     HEARTBEAT_HEADER, HistoryItem, HistoryPart, HistoryRequest, Inventory, MayLeadReply,
     MayLeadRequest, MemberStatus, NodeStatus, ProduceReply, ProduceRequest, Refusal, ReloadReply,
-    ReloadRequest, ScheduleStatus, SetEpochRequest, SetIdentityRequest, SetRootRequest,
-    SetTipRequest, StatusRequest, SubmitFragmentsReply, SubmitFragmentsRequest, SubscribeRequest,
-    Window, block_id, history_part, keelway_server::Keelway,
+    ReloadRequest, SEATS_HEADER, ScheduleStatus, SetEpochRequest, SetIdentityRequest,
+    SetRootRequest, SetTipRequest, StatusRequest, SubmitFragmentsReply, SubmitFragmentsRequest,
+    SubscribeRequest, Window, block_id, history_part, keelway_server::Keelway,
 };
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
@@ -86,6 +86,8 @@ impl<B: Backend> Keelway for Service<B> {
         let subscriber = self.feed.subscribe_as(caller(&request), request.into_inner()).await?;
         let mut response = Response::new(stream::empty().boxed());
         response.extensions_mut().insert(Opened::new(subscriber));
+        let seats = self.feed.present().slot_length.seats();
+        response.metadata_mut().insert(SEATS_HEADER, seats.into());
         if heartbeats {
             response.metadata_mut().insert(HEARTBEAT_HEADER, HEARTBEAT_MS.into());
         }

@@ -501,6 +501,7 @@ async fn heartbeats_go_only_to_those_who_ask() {
         let request = proto::SubscribeRequest { heartbeats, ..Default::default() };
         let answer = Stub::new(client.channel().await.unwrap()).subscribe(request).await.unwrap();
         assert_eq!(answer.metadata().contains_key(proto::HEARTBEAT_HEADER), heartbeats);
+        assert_eq!(answer.metadata().get(proto::SEATS_HEADER).unwrap(), "1");
         let mut batches = answer.into_inner();
         (batches.message().await.unwrap(), batches)
     };

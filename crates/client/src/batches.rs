@@ -6,7 +6,7 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::FutureExt;
-use keelway_proto::{HEARTBEAT_HEADER, LARGEST_MESSAGE_BYTES, PREFIX_BYTES};
+use keelway_proto::{HEARTBEAT_HEADER, LARGEST_MESSAGE_BYTES, PREFIX_BYTES, SEATS_HEADER};
 use prost::Message;
 use tokio::time::Instant;
 use tonic::codegen::http::{HeaderMap, Request, header};
@@ -24,6 +24,8 @@ pub(crate) struct Batches {
     messages: Messages,
     /// Whether the node has said that it sends heartbeats. If not, its silence says nothing.
     pub has_heartbeats: bool,
+    /// How many seats the chain had when a subscription began, if the node says.
+    pub seats: Option<u8>,
 }
 
 impl Batches {
@@ -51,7 +53,9 @@ impl Batches {
             Some(error) => Err(error),
             None => {
                 let has_heartbeats = head.headers.contains_key(HEARTBEAT_HEADER);
-                Ok(Self { connection, body, messages: Messages::default(), has_heartbeats })
+                let seats =
+                    head.headers.get(SEATS_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+                Ok(Self { connection, body, messages: Messages::default(), has_heartbeats, seats })
             }
         }
     }

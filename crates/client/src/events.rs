@@ -90,6 +90,7 @@ impl Events {
                 () = calls.work() => {}
                 batch = self.stream.next(), if wants_batch => {
                     calls.follow(&self.stream.client);
+                    self.stream.seats().inspect(|&seats| calls.fill.set_seats(seats));
                     calls.fill.on_batch(batch?);
                 }
             }

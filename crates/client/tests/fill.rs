@@ -59,6 +59,7 @@ struct Node {
     cut_off_until: Duration,
     /// History has only a gap until then.
     partitioned_until: Duration,
+    seats: u8,
 }
 
 impl Node {
@@ -101,6 +102,7 @@ impl Node {
         let start = if cursor.is_empty() { Start::Oldest } else { Start::Cursor(cursor.into()) };
         let (mut fill, start) = Fill::new(start).unwrap();
         let start = if let Start::Cursor(cursor) = start { cursor.parse().unwrap() } else { 0 };
+        fill.set_seats(self.seats);
         let event = |(number, (seq, kind)): (usize, (u64, Kind))| Event {
             seq,
             cursor: number.to_string(),
@@ -889,4 +891,24 @@ fn a_slow_call_is_never_cut_short_and_the_looks_beside_it_become_rare() {
     let (came_at, bypass_time) = fill_with_delays(&[(1, 100)], |_, _| Duration::from_secs(25));
     assert_eq!(Vec::from_iter(came_at.values().map(Duration::as_secs)), [25, 50, 75, 100]);
     assert!(bypass_time < Duration::from_secs(40), "{bypass_time:?}");
+}
+
+/// Bug 9861.
+#[test]
+fn a_long_outage_of_one_seat_is_filled_whole_also_after_a_resume() {
+    let lacked = Vec::from_iter((1..=700).map(|round| 4 * round));
+    let gaps = lacked.iter().map(|&slot| (slot, gap(slot, slot))).collect();
+    let node = Node { seats: 4, ..Node::with_chain(lacked.clone(), gaps) };
+    let blocks = |got: &[(Duration, Event)]| {
+        let slots = got.iter().filter_map(|(_, event)| match &event.kind {
+            Some(Kind::Block(block)) => Some(block.slot),
+            _ => None,
+        });
+        slots.collect::<Vec<_>>()
+    };
+    let got = node.fill_from("");
+    assert_eq!(blocks(&got), lacked);
+    let after_gaps = &got[lacked.len() - 1].1.cursor;
+    assert_eq!(blocks(&node.fill_from(after_gaps)), lacked);
+    assert!(after_gaps.len() < 1500, "{}", after_gaps.len());
 }

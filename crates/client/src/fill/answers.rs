@@ -110,7 +110,9 @@ impl Fill {
     fn note_link(&mut self, parent: u64, slot: u64) {
         let wanted = &mut self.progress.wanted;
         let between = parent.saturating_add(1)..=slot.saturating_sub(1);
+        // With several seats, a link says nothing of the other seats' slots.
         if !between.is_empty()
+            && !wanted.has_several_seats()
             && wanted.covers(&between)
             && ![&self.named, &self.parents].iter().any(|it| it.overlaps(&between))
         {

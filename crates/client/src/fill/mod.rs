@@ -17,6 +17,7 @@
 //! Timers decide only when to ask, and whether a block comes before or after its slot's ending.
 
 mod answers;
+mod by_seat;
 mod bypass;
 pub(crate) mod calls;
 mod conflicts;
@@ -120,6 +121,11 @@ impl Fill {
     pub(crate) fn switch_on(&mut self) {
         self.takes_no_more = false;
         self.progress.want_earlier_gaps(&self.node_cursor);
+    }
+
+    /// Says how many seats the chain has, so that one seat's outage counts as one, and not as one in each round.
+    pub fn set_seats(&mut self, seats: u8) {
+        self.progress.wanted.set_seats(seats);
     }
 
     /// Whether it has dealt with all of the node's last batch.
@@ -319,7 +325,8 @@ impl Fill {
     /// Returns whether the ending is held back.
     fn take_ending(&mut self, slots: RangeInclusive<u64>, kind: &Kind, is_own: bool) -> bool {
         let Progress { wanted, untold, open, given, conflicts, .. } = &mut self.progress;
-        let has_room = is_own || wanted.unasked.len() < MOST_UNASKED_ENDINGS;
+        let is_same_outage = matches!(kind, Kind::Gap(_)) && wanted.goes_on_in(&slots);
+        let has_room = is_own || is_same_outage || wanted.unasked.len() < MOST_UNASKED_ENDINGS;
         let prospect = if has_room { Prospect::Unasked } else { Prospect::Unlikely };
         let is_held = match kind {
             Kind::Abandoned(Abandoned { slot, reason, end, root_prefix }) if reason == LOST => {

@@ -34,7 +34,7 @@ pub(super) struct Progress {
     pub doubted_below: u64,
     /// The slots and parents of given blocks, of which the node's cursor has yet to learn.
     pub unreported: Vec<(u64, Option<u64>)>,
-    /// It follows the other fields in a cursor, and is left out while it is empty.
+    /// It follows the other fields in a cursor, and is left out while it is empty and so is [`Wanted::older`], which comes last.
     #[serde(skip)]
     pub conflicts: GivenConflicts,
 }
@@ -73,8 +73,12 @@ impl Progress {
     /// It is never the node's cursor alone, which would not show that a fill has kept track.
     pub fn cursor(&self, node_cursor: &str) -> String {
         let mut bytes = postcard::to_extend(self, Vec::new()).expect("every length is known");
-        if self.conflicts != GivenConflicts::default() {
+        let older = Some(self.wanted.older()).filter(|it| it.iter().any(|it| !it.is_empty()));
+        if self.conflicts != GivenConflicts::default() || older.is_some() {
             bytes = postcard::to_extend(&self.conflicts, bytes).expect("every length is known");
+        }
+        if let Some(older) = older {
+            bytes = postcard::to_extend(older, bytes).expect("every length is known");
         }
         let fields = format!("{}.{node_cursor}", BASE64_URL_SAFE_NO_PAD.encode(bytes));
         format!("{PREFIX}{}.{fields}", checksum_of(&fields))
@@ -131,8 +135,12 @@ impl Progress {
 
     fn parse(fields: &str) -> Option<(Self, &str)> {
         let (mut progress, rest, node_cursor) = decode::<Self>(fields)?;
+        let mut rest = &rest[..];
         if !rest.is_empty() {
-            progress.conflicts = postcard::from_bytes(&rest).ok()?;
+            (progress.conflicts, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            progress.wanted.restore_older(postcard::from_bytes(rest).ok()?)?;
         }
         Some((progress, node_cursor))
     }

@@ -1,12 +1,14 @@
 //! The slots whose blocks a fill still wants, and when it asks History for them.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keelway_proto::runs::{self, Runs};
 use keelway_proto::{HistoryRequest, MOST_RUNS_AGAIN, SlotRun};
 use serde::{Deserialize, Serialize, Serializer};
+
+use super::by_seat::{self, Outage};
 
 /// The pause after a call that failed for a passing reason.
 pub(super) const RETRY: Duration = Duration::from_millis(250);
@@ -57,6 +59,12 @@ pub(super) struct Wanted {
     #[serde(serialize_with = "highest::<UNLIKELY_IN_CURSOR, _>")]
     #[serde(deserialize_with = "runs::deserialize")]
     pub unlikely: Runs,
+    /// As the node last said, or 0.
+    #[serde(skip)]
+    seats: u8,
+    /// Kept until the runs change, since each event needs it.
+    #[serde(skip)]
+    older: OnceLock<[Vec<Outage>; 2]>,
 }
 
 fn highest<const MOST: usize, S: Serializer>(all: &Runs, serializer: S) -> Result<S::Ok, S::Error> {
@@ -65,6 +73,43 @@ fn highest<const MOST: usize, S: Serializer>(all: &Runs, serializer: S) -> Resul
 }
 
 impl Wanted {
+    pub fn set_seats(&mut self, seats: u8) {
+        if std::mem::replace(&mut self.seats, seats) != seats {
+            self.older.take();
+        }
+    }
+
+    pub fn has_several_seats(&self) -> bool {
+        self.seats > 1
+    }
+
+    /// The unasked and missing slots that the cursor keeps by seat, below those that it keeps as runs.
+    pub fn older(&self) -> &[Vec<Outage>; 2] {
+        self.older.get_or_init(|| {
+            [(&self.unasked, UNASKED_IN_CURSOR), (&self.missing, MISSING_IN_CURSOR)]
+                .map(|(runs, room)| by_seat::outages(runs.iter().rev().skip(room), self.seats))
+        })
+    }
+
+    /// Takes back what [`Self::older`] gave. `None` if it can't have given that.
+    pub fn restore_older(&mut self, older: [Vec<Outage>; 2]) -> Option<()> {
+        for (outages, prospect) in older.iter().zip([Prospect::Unasked, Prospect::Missing]) {
+            by_seat::slots_of(outages)?.into_iter().for_each(|run| self.insert(run, prospect));
+            self.seats = outages.first().map_or(self.seats, Outage::seats);
+        }
+        Some(())
+    }
+
+    /// Whether these slots only make an outage of their seat a round longer.
+    pub fn goes_on_in(&self, slots: &RangeInclusive<u64>) -> bool {
+        let (first, stride) = (*slots.start(), u64::from(self.seats));
+        let mut beside =
+            [first.checked_sub(stride), first.checked_add(stride)].into_iter().flatten();
+        self.has_several_seats()
+            && self.unasked.len() < by_seat::MOST_SLOTS
+            && beside.any(|slot| self.unasked.contains(&slot) || self.missing.contains(&slot))
+    }
+
     /// Those of these slots that are wanted, and that the cursor has no room for.
     pub fn unsaved(&self, slots: &Runs) -> Vec<RangeInclusive<u64>> {
         let rooms = [UNASKED_IN_CURSOR, MISSING_IN_CURSOR, UNLIKELY_IN_CURSOR];
@@ -95,6 +140,7 @@ impl Wanted {
     }
 
     pub fn remove(&mut self, slots: RangeInclusive<u64>) {
+        self.older.take();
         for runs in [&mut self.unasked, &mut self.missing, &mut self.unlikely] {
             runs.remove(slots.clone());
         }

@@ -30,6 +30,7 @@ use keelway_ledger::{
     Checkpoint, LedgerError, Signers, decode_record, replaced_sets, split_damage, torn_sets,
 };
 use keelway_log::{LogError, LogReader, Position};
+use keelway_signature::Verifier;
 use keelway_types::{ConflictKind, Rules, SlotSet, decode_fragments};
 use parking_lot::Mutex;
 
@@ -53,6 +54,9 @@ pub const ARCHIVE_BYTES: usize = 20 << 20;
 
 /// The most slots that one call of [`Archive::held_in`] describes.
 pub const MOST_SLOTS_PER_LOOK_UP: usize = 64;
+
+/// The signature tables of 16 leaders. They are built only once sets from before a start or a reload are read.
+const TABLE_BYTES: usize = 1 << 20;
 
 /// The lock is held while this many are taken in.
 const RECORDS_PER_READ: usize = 1024;
@@ -82,6 +86,7 @@ pub struct Proof {
 pub struct Archive {
     reader: LogReader,
     pub(crate) signers: Signers,
+    verifier: Verifier,
     /// Random, so that no position is taken for one of another log, or of this log before a rollback.
     pub(crate) run: u64,
     /// `None` until the first refresh.
@@ -92,7 +97,8 @@ impl Archive {
     /// Reads nothing, and takes no memory, until it is first used.
     pub fn new(reader: LogReader) -> Self {
         let run = RandomState::new().hash_one(());
-        Self { reader, signers: Signers::default(), run, slots: Arc::default() }
+        let verifier = Verifier::new(TABLE_BYTES);
+        Self { reader, signers: Signers::default(), verifier, run, slots: Arc::default() }
     }
 
     /// Gives no set or proof that `signers` refuse, and lists no slot once they have refused it.

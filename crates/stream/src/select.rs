@@ -335,7 +335,7 @@ fn choose(
             let whole = WholeSet::from_image(image).ok();
             let whole = whole.filter(|it| running_root::is_of(it, &chained_root, &root));
             let whole = whole.ok_or_else(|| log.damaged(set))?;
-            if !signers.admits_set(set, &whole) {
+            if !archive.admits_set(set, &whole) {
                 cursor.note_refused(Refused::Range, slot);
                 return Ok(Choice::Abandon { slot, reason: DIVERGED });
             }

@@ -124,9 +124,9 @@ impl Archive {
     }
 
     fn is_signed(&self, version: &Version) -> Result<bool, LedgerError> {
-        version.lowest_set.map_or(Ok(false), |set| {
-            Ok(read_set(&self.reader, &self.signers, set)?.is_some_and(|it| it.1))
-        })
+        version
+            .lowest_set
+            .map_or(Ok(false), |set| Ok(read_set(&self.reader, self, set)?.is_some_and(|it| it.1)))
     }
 
     /// The leader's newest whole version, or else its newest, with the proofs of all that are against it.

@@ -384,7 +384,7 @@ impl Following {
                 let whole = WholeSet::from_image(image(set)?).ok();
                 let whole = whole.filter(|it| running_root::is_of(it, &chained_root, &root));
                 let whole = whole.ok_or_else(|| log.damaged(set))?;
-                if self.archive.signers.admits_set(set, &whole) {
+                if self.archive.admits_set(set, &whole) {
                     self.gate.offer_range(logged_range(&event, &whole), None);
                 }
             }

@@ -4,10 +4,10 @@ Status: open
 
 **Trigger.** Round load with four hostile seats, which send ten times their share, 1:1 sets, two versions and unfinished sets.
 
-**How it shows.** Every honest block comes, but its ranges reach a `Subscribe` consumer 100 to 120 ms late at p99.
+**How it shows.** Every honest block comes. In runs of 10 s, its ranges reach a `Subscribe` consumer 7 to 9 ms late at p99, and a follower 5 ms late. The aim is 6. It was 100 to 120 ms.
 
-**Cause.** The API's thread is 75 to 85% busy, mostly with copying and encoding. There are about 18,000 events a second, and the hostile slots make each one's cursor some kilobytes long.
+**Cause.** Each event has a cursor, which the hostile slots make up to 5 kB long within a minute. Making and sending one takes about 4 µs more than a follower's event. No run at the full rate has lasted that minute since the last change.
 
-**What was tried.** See [several proposers on one node](../seats.md#who-pays).
+**What was tried.** See [several proposers on one node](../seats.md#who-pays), and [cursors with seats](../log-to-consumer.md#cursors-with-seats).
 
 **A fix to try.** Let a consumer ask for one cursor in each batch.

@@ -14,7 +14,7 @@ use keelway_fragment::{Fragment, peek_key};
 use keelway_intake::Owner;
 use keelway_peers::Counter;
 use keelway_pool::Queue;
-use keelway_produce::{Part, check_fragments};
+use keelway_produce::{Part, check_fragments, start_in_pool};
 use keelway_types::{SlotSet, Window};
 
 use crate::NodeHandle;
@@ -25,7 +25,7 @@ use crate::runs::runs;
 const CHECKED_AT_ONCE: usize = 256;
 /// Up to this many are checked there, since waking a thread of the pool costs as much.
 const CHECKED_HERE: usize = 128;
-/// The pool checks more in runs of this many, on up to so many threads for one call.
+/// One thread of the pool takes a call of up to this many. So many threads share a larger one.
 const CHECKED_IN_POOL: usize = 768;
 const CHECKING_THREADS: usize = 4;
 /// The relay and the ledger are woken once for so many sets.
@@ -44,6 +44,22 @@ impl NodeHandle {
     /// the call, it fails with [`Refusal::PartlyTaken`]. An observer refuses every call as invalid.
     /// A spare that has no way to the other members takes none, and fails with [`Refusal::CatchingUp`].
     pub async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
+        self.submit_made(fragments.len(), || fragments).await
+    }
+
+    pub(crate) async fn submit_made(
+        &self,
+        count: usize,
+        make: impl FnOnce() -> Vec<Bytes> + Send + 'static,
+    ) -> Result<(), Refusal> {
+        if count <= CHECKED_HERE || keelway_pool::most_running() == 1 {
+            return self.take(make()).await;
+        }
+        let node = self.clone();
+        start_in_pool(async move { node.take(make()).await }).await
+    }
+
+    async fn take(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
         self.check_not_observer()?;
         let core = &self.core;
         let parts = self.check(&fragments).await.map_err(Refusal::Invalid)?;
@@ -126,21 +142,21 @@ impl NodeHandle {
     /// its block had gone out. Several threads share a large call.
     async fn check(&self, fragments: &[Bytes]) -> Result<Vec<Part>, String> {
         self.check_admissible(fragments)?;
-        let uses_pool = fragments.len() > CHECKED_HERE && keelway_pool::most_running() > 1;
+        let has_pool = keelway_pool::most_running() > 1;
         let check = async |run: &[Bytes]| {
             let (chain, schedule) = (self.core.settings.chain_version, self.core.schedule());
             let (owned, verifier) = (run.to_vec(), self.verifier.clone());
             let job = move || check_fragments(owned, chain, &schedule, verifier);
-            if uses_pool {
-                return keelway_pool::run(Queue::Host, job).await;
-            }
             if run.len() < fragments.len() {
+                if has_pool {
+                    return keelway_pool::run(Queue::Host, job).await;
+                }
                 tokio::task::yield_now().await;
             }
             job()
         };
         let (at_once, threads) =
-            if uses_pool { (CHECKED_IN_POOL, CHECKING_THREADS) } else { (CHECKED_AT_ONCE, 1) };
+            if has_pool { (CHECKED_IN_POOL, CHECKING_THREADS) } else { (CHECKED_AT_ONCE, 1) };
         let checks = Vec::from_iter(runs(fragments, at_once).map(check));
         stream::iter(checks).buffered(threads).try_concat().await
     }

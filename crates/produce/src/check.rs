@@ -1,9 +1,12 @@
 //! Checks the fragments that a host submits. The check of a set that comes whole is its recovery.
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use keelway_fragment::{Fragment, Schedule, SignedSet, Workspace, peek_key};
+use keelway_pool::Queue;
 use keelway_signature::Verifier;
 use keelway_types::authenticate_all;
+use tokio::runtime::Handle;
 
 /// The checked fragments of one set that stand together in a call.
 pub struct Part {
@@ -49,4 +52,18 @@ pub fn check_fragments(
     });
     let part = |(count, whole)| Part { fragments: trimmed.by_ref().take(count).collect(), whole };
     Ok(sets.into_iter().map(part).collect())
+}
+
+/// Runs `work` on the pool until it first has to wait, and from there in the caller's task. A submission seldom
+/// waits, so the API's thread is left with only the reading.
+pub async fn start_in_pool<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
+    let (mut work, runtime) = (work.boxed(), Handle::try_current());
+    let start = move || {
+        let _for_timers = runtime.as_ref().map(Handle::enter);
+        (&mut work).now_or_never().ok_or(work)
+    };
+    match keelway_pool::run(Queue::Host, start).await {
+        Ok(done) => done,
+        Err(rest) => rest.await,
+    }
 }

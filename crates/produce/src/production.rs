@@ -24,6 +24,7 @@ pub enum Known {
 pub struct Signed {
     plan: SetPlan,
     payload: Vec<u8>,
+    pub root: Root,
     pub signature: Signature,
 }
 
@@ -40,7 +41,7 @@ pub struct Production {
     encoder: BlockEncoder,
     sets: usize,
     /// The sets that wait for a signature. Their fragments take 2.5 times the memory, so those are made again.
-    unsigned: VecDeque<(SetPlan, Vec<u8>)>,
+    unsigned: VecDeque<(SetPlan, Vec<u8>, Root)>,
     id: Option<Root>,
 }
 
@@ -70,7 +71,7 @@ impl Production {
         let root = self.encoder.root_to_sign(&plan, &payload);
         match &self.known {
             Known::Offered(attempt) if attempt.admits(number, root) => {
-                self.unsigned.push_back((plan, payload));
+                self.unsigned.push_back((plan, payload, root));
                 to_sign.push(root);
             }
             Known::Logged(id) if !is_last || *id == root => {}
@@ -92,9 +93,9 @@ impl Production {
         let signature = Signature::try_from(signature).map_err(|_| {
             Refusal::Invalid(format!("a signature is 64 bytes, not {}", signature.len()))
         })?;
-        let (plan, payload) = (self.unsigned.pop_front())
+        let (plan, payload, root) = (self.unsigned.pop_front())
             .ok_or_else(|| Refusal::Invalid("a signature came before its root was sent".into()))?;
-        Ok(Signed { plan, payload, signature })
+        Ok(Signed { plan, payload, root, signature })
     }
 
     pub fn awaits_signature(&self) -> bool {

@@ -1,7 +1,7 @@
 //! More threads for a server. At full load, one can write to about ten consumers without delaying them.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
@@ -33,6 +33,13 @@ impl Threads {
     pub(crate) fn with_current(mut self) -> Self {
         self.runtimes.insert(0, Arc::new(Handle::current()));
         self
+    }
+
+    /// The one after `runtime`, for a connection that a process opens beside its last. A leader submits on several
+    /// at once, and one thread can't read them fast enough.
+    pub(crate) fn after(&self, runtime: &Weak<Handle>) -> Arc<Handle> {
+        let at = self.runtimes.iter().position(|it| Arc::as_ptr(it) == runtime.as_ptr());
+        self.runtimes[at.map_or(0, |at| (at + 1) % self.runtimes.len())].clone()
     }
 
     pub(crate) fn least_busy(&self) -> Arc<Handle> {

@@ -156,7 +156,7 @@ impl NodeHandle {
             job()
         };
         let (at_once, threads) =
-            if has_pool { (if std::env::var("KW_SPLIT").is_ok() { 384 } else { CHECKED_IN_POOL }, CHECKING_THREADS) } else { (CHECKED_AT_ONCE, 1) };
+            if has_pool { (CHECKED_IN_POOL, CHECKING_THREADS) } else { (CHECKED_AT_ONCE, 1) };
         let checks = Vec::from_iter(runs(fragments, at_once).map(check));
         stream::iter(checks).buffered(threads).try_concat().await
     }

@@ -61,6 +61,8 @@ mod tests {
             open.resize_with(connections, || threads.least_busy());
             assert_eq!([0, 1].map(|nth| Arc::strong_count(&threads.runtimes[nth]) - 1), shares);
         }
+        let after = |nth: usize| threads.after(&Arc::downgrade(&threads.runtimes[nth]));
+        assert!([0, 1].iter().all(|&nth| Arc::ptr_eq(&after(nth), &threads.runtimes[1 - nth])));
         drop(threads);
         running.join().unwrap();
     }

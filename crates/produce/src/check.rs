@@ -67,3 +67,30 @@ pub async fn start_in_pool<T: Send + 'static>(work: impl Future<Output = T> + Se
         Err(rest) => rest.await,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::thread::current;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn work_that_has_to_wait_leaves_the_pool_and_ends_in_its_task() {
+        let work = start_in_pool(async {
+            let (first, mut has_waited) = (current().id(), false);
+            let wait_once =
+                std::future::poll_fn(|_| match std::mem::replace(&mut has_waited, true) {
+                    true => std::task::Poll::Ready(()),
+                    false => std::task::Poll::Pending,
+                });
+            // A timer needs the runtime, which no thread of the pool has by itself.
+            let timer = tokio::time::sleep(Duration::from_millis(1));
+            wait_once.await;
+            timer.await;
+            (first, current().id())
+        });
+        let (first, last) = work.await;
+        assert!(first != current().id() && last == current().id());
+    }
+}

@@ -56,6 +56,9 @@ impl<'a> Routed<'a> {
         let [first, later] = [self.hops, later].map(|hops| hops.into_iter().map(|it| (it, true)));
         for ((hop, fragments), may_name) in first.chain(direct).chain(later) {
             for (to, fragments) in by_receivers(hop, fragments, routes, slots) {
+                for it in &fragments {
+                    keelway_stamps::relay_began(it.key.slot, it.key.index, it.position, to.len());
+                }
                 // Padding lets data and parity share a batch. Its copy is nothing beside so many sends.
                 let pads = to.len() > FEW_MEMBERS && fragments.iter().any(|it| !it.is_data());
                 let datagram = |it: &Relayed| {
@@ -142,6 +145,7 @@ impl<S: Slots> Dispatcher<S> {
             for round in unsent.drain(..unsent.len().saturating_sub(kept)) {
                 self.shared.send(&round, &mut self.outlet);
             }
+            keelway_stamps::relay_ended();
         }
     }
 

@@ -152,6 +152,9 @@ impl Shared {
     }
 
     fn push(&self, fragments: Vec<(Duty, Relayed)>) {
+        for (_, it) in &fragments {
+            keelway_stamps::relay_queued(it.key.slot, it.key.index, it.position);
+        }
         let (routes, now, mut queue) = (self.routes.load(), self.now(), self.queue.lock());
         let was_due_at = queue.waiting.due_at;
         let dropped = queue.waiting.push(fragments, &routes, |slot| self.is_own(slot), now);

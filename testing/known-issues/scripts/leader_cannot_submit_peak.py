@@ -26,7 +26,7 @@ def submit(requests: list[bytes], start, times) -> None:
     times.put((began, time.monotonic(), is_taken))
 
 
-net = Net(4, args=["--log-limit", "1GiB"])
+net = Net(4, args=["--log-limit", "256MiB"])
 for node in net.nodes:
     node.upload = " upload=25Gbit"
 net.write_peers(net.dir + "/peers.txt")

@@ -38,6 +38,7 @@ const LONGEST_RETRY: Duration = Duration::from_secs(5);
 /// An echo that is later than this shows that other leaders fill the relay's upload.
 const USUAL_LATENESS: Duration = Duration::from_millis(6);
 
+static GAP: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("NOGAP").is_ok());
 /// A place in [`Silence::relays`].
 type Number = u16;
 const NOBODY: Number = Number::MAX;
@@ -57,6 +58,8 @@ struct Relay {
     /// Of its first fragment since its last echo: when that was sent, and when its echo is due.
     unanswered: Option<(Duration, Duration)>,
     has_echoed: bool,
+    /// Whether witnesses had the last of its fragments that they have judged.
+    is_seen: bool,
     last_sent_at: Duration,
     /// Until when its upload is probably full, going by its last echo.
     late_until: Duration,
@@ -202,10 +205,11 @@ impl Silence {
             return;
         };
         let run = (key.slot, fragment_id(key, position).run());
+        relay.is_seen = verdict == Verdict::Seen;
         match verdict {
             Verdict::Doubted | Verdict::Hidden => {
                 let (first_run, since) = *relay.doubted.get_or_insert((run, now));
-                if verdict == Verdict::Hidden || first_run != run && now >= since + 2 * REPORT_GAP {
+                if verdict == Verdict::Hidden || first_run != run && now >= since + REPORT_GAP * if *GAP { 0 } else { 2 } {
                     relay.hides_until = now + HIDES_FOR;
                 }
             }
@@ -226,14 +230,14 @@ impl Silence {
             _ if now < relay.shunned.0 + relay.shunned.1 => Standing::Accused,
             true if is_trial && relay.is_retried(now) => Standing::Untried(backlog),
             true => Standing::Unfit,
-            false if relay.has_echoed => Standing::Proven(backlog),
+            false if relay.is_seen => Standing::Proven(backlog),
             false => Standing::Untried(backlog),
         }
     }
 
-    /// Whether a fragment that goes to the member will probably come back.
+    /// Whether a fragment that goes to the member will probably reach everyone.
     pub fn is_proven(&self, identity: &PublicKey, now: Duration) -> bool {
-        self.relay(identity).is_some_and(|it| it.has_echoed && !self.is_overdue(it, now))
+        self.relay(identity).is_some_and(|it| it.is_seen && !self.is_overdue(it, now))
     }
 
     /// Whether a silent member has waited long enough for another try.

@@ -140,8 +140,7 @@ impl<T> Reserve<T> {
 
     /// Whether a near relay that has not been tried will probably pass a fragment on.
     pub fn trusts_untried(&self) -> bool {
-        static W: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("WARY").is_ok());
- !*W && self.losses[1].share <= MOST_UNPROVEN_LOSS
+        self.losses[1].share <= MOST_UNPROVEN_LOSS
     }
 
     pub fn hold(&mut self, key: SetKey, fragment: T) {

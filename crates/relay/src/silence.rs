@@ -38,7 +38,6 @@ const LONGEST_RETRY: Duration = Duration::from_secs(5);
 /// An echo that is later than this shows that other leaders fill the relay's upload.
 const USUAL_LATENESS: Duration = Duration::from_millis(6);
 
-static GAP: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("NOGAP").is_ok());
 /// A place in [`Silence::relays`].
 type Number = u16;
 const NOBODY: Number = Number::MAX;
@@ -209,7 +208,7 @@ impl Silence {
         match verdict {
             Verdict::Doubted | Verdict::Hidden => {
                 let (first_run, since) = *relay.doubted.get_or_insert((run, now));
-                if verdict == Verdict::Hidden || first_run != run && now >= since + REPORT_GAP * if *GAP { 0 } else { 2 } {
+                if verdict == Verdict::Hidden || first_run != run && now >= since + 2 * REPORT_GAP {
                     relay.hides_until = now + HIDES_FOR;
                 }
             }

@@ -156,7 +156,8 @@ fn lead(mut conduct: impl FnMut(PeerIndex, u32) -> Conduct) -> (Vec<Set>, usize)
 fn in_the_calm_near_relays_get_46_positions_of_each_set_and_nobody_is_probed_again() {
     let (sets, probes) = lead(|_, _| Conduct::PassesOn);
     assert_eq!(sets[0].relays.len(), 64, "no relay is proven yet");
-    for set in &sets[10..] {
+    // The far witnesses take 100 ms to prove the first relays.
+    for set in &sets[35..] {
         assert_eq!((set.relays.len(), set.near()), (46, 46));
         assert!(BTreeSet::from_iter(&set.relays).len() >= 12);
     }

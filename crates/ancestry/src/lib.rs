@@ -125,7 +125,12 @@ impl Ancestry {
 
     /// The remembered blocks whose ids are known, lowest first.
     pub fn blocks(&self) -> impl DoubleEndedIterator<Item = Block> {
-        self.versions.below(u64::MAX)
+        self.blocks_in(0..u64::MAX)
+    }
+
+    /// Those of them that are in these slots.
+    pub fn blocks_in(&self, slots: Range<u64>) -> impl DoubleEndedIterator<Item = Block> + use<'_> {
+        self.versions.within(slots)
     }
 
     /// The parents that slots without a block name, by slot.

@@ -1,6 +1,7 @@
 //! Which version of a slot's block was given, and which is wanted. A leader may sign several.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// The first half of a block's id. A leader can't find two versions that share it.
 pub type IdPrefix = [u8; 16];
@@ -99,8 +100,10 @@ impl Versions {
         found.map(|(_, known)| known.has_child = true).is_some()
     }
 
-    pub fn below(&self, slot: u64) -> impl DoubleEndedIterator<Item = Block> {
-        self.blocks.range(..Block::in_slot(slot)).map(|(&block, _)| block)
+    pub fn within(&self, slots: Range<u64>) -> impl DoubleEndedIterator<Item = Block> {
+        self.blocks
+            .range(Block::in_slot(slots.start)..Block::in_slot(slots.end))
+            .map(|(&block, _)| block)
     }
 
     pub fn remove(&mut self, slot: u64) {

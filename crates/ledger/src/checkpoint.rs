@@ -1,7 +1,5 @@
 //! What each segment opens with, so that the segments before it can go.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_log::{Entry, LogError, LogReader, Position};
 use keelway_sequencer::{Sequencer, SequencerSnapshot};
@@ -33,7 +31,7 @@ pub struct Checkpoint {
     pub catalog: Catalog,
     /// See [`Sequencer::slots_to_leave`]. It is empty before format 4.
     #[borsh(deserialize_with = "keelway_types::read_if_present")]
-    pub slots_to_leave: BTreeMap<u64, u64>,
+    pub slots_to_leave: Vec<(u64, u64)>,
     /// See [`Record::FirstWindow`]. It is `None` before format 5.
     #[borsh(deserialize_with = "keelway_types::read_if_present")]
     pub first_tail: Option<u64>,
@@ -100,7 +98,7 @@ impl Checkpoint {
         catalog: Catalog,
     ) -> Self {
         marks.drain(..marks.len().saturating_sub(MARKS_KEPT));
-        let (slots_to_leave, first_tail) = (BTreeMap::new(), sequencer.missed.first_tail);
+        let (slots_to_leave, first_tail) = (Vec::new(), sequencer.missed.first_tail);
         Self { marks: marks.clone(), sequencer, catalog, slots_to_leave, first_tail }
     }
 }

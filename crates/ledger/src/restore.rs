@@ -38,14 +38,14 @@ pub(crate) fn restore(
     let mut sequencer = Sequencer::new(reader.chain_version(), memory, snapshot)
         .under(reader.rules())
         .with_seats(seats);
-    slots_to_leave.iter().for_each(|(&slot, &segment)| sequencer.leave_unloaded(slot, segment));
+    slots_to_leave.iter().for_each(|&(slot, segment)| sequencer.leave_unloaded(slot, segment));
     let mut last_record = None;
     let needed = |entries: Vec<Entry>| {
         let mut records = Vec::new();
         for entry in &entries {
             let record = decode_record(entry)?;
             let is_left = Sequencer::slot_if_needless(&record)
-                .is_some_and(|it| slots_to_leave.contains_key(&it));
+                .is_some_and(|it| slots_to_leave.binary_search_by_key(&it, |left| left.0).is_ok());
             if !is_left || Some(entry.position.segment()) == newest {
                 records.push((record, entry.position));
             }

@@ -78,7 +78,7 @@ impl Sequencer {
         };
         let chain = &self.ancestry;
         let parents = chain.parents().iter().filter(|(slot, _)| self.closed.contains(**slot));
-        let closed = chain.blocks().filter(|block| !self.slots.contains_key(&block.slot));
+        let closed = self.slots.numbers().holes(0..u64::MAX).flat_map(|it| chain.blocks_in(it));
         let ancestry = StoredAncestry {
             owed: chain.owed().map(|(slot, debt)| (slot, named_ids(debt.wanted))).collect(),
             parents: parents.map(|(&slot, &parent)| (slot, Some(parent))).collect(),
@@ -221,7 +221,7 @@ impl Sequencer {
             Record::Closed { slot } => {
                 self.note_begun(slot);
                 self.ancestry.note_ended(slot..=slot);
-                self.ancestry.retire(slot, |it| it != slot && self.slots.contains_key(&it));
+                self.ancestry.retire(slot, |it| it != slot && self.slots.numbers().contains(it));
             }
             Record::GivenUp { start, end } if start < end => {
                 self.missed.gaps.insert_run(start..end);

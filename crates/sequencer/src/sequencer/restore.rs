@@ -216,17 +216,15 @@ impl Sequencer {
 
     /// The state as of the last record appended.
     pub fn snapshot(&self) -> SequencerSnapshot {
-        let logged = || self.slots.iter().filter(|(_, state)| state.first_segment.is_some());
-        let slots_that_are = |open: bool| {
-            let matching = logged().filter(|(_, state)| (state.ending == Ending::Open) == open);
-            matching.map(|(&slot, _)| slot).collect()
-        };
+        let unlogged = self.slots.ages().take_while(|it| it.first_segment.is_none());
+        let logged = self.slots.numbers().without(&unlogged.map(|it| it.slot).collect());
+        let open = SlotSet::from_iter(self.open_slots().filter(|&slot| logged.contains(slot)));
         SequencerSnapshot {
             next_seq: self.next_seq,
-            open: slots_that_are(true),
-            ended: slots_that_are(false),
+            ended: logged.without(&open),
+            open,
             closed: self.closed.clone(),
-            replay_from_segment: self.slots.values().filter_map(|it| it.first_segment).min(),
+            replay_from_segment: self.slots.ages().find_map(|it| it.first_segment),
             gaps_reported_below: self.gaps_reported_below,
             missed: self.stored_missed(),
             late: Some(self.late.clone()),

@@ -1,8 +1,10 @@
 //! Letting go of slots.
 
+use std::collections::BTreeSet;
+
 use keelway_types::{AbandonReason, Now, Window, WindowState};
 
-use super::slot::Ending;
+use super::slot::{Ending, Slot};
 use super::{Sequencer, Store, Turn};
 
 fn room_for_ended(window: Window) -> u64 {
@@ -69,11 +71,11 @@ impl Sequencer {
     /// bytes are next to go, and throw even a prompt consumer out of the log.
     pub fn release_segment(&mut self, segment: u64, margin: u64, now: Now, store: &mut dyn Store) {
         self.release_late(segment);
-        let due = self.slots.iter().filter(|(_, state)| {
-            let last = segment + if state.may_complete() { margin } else { 0 };
-            state.first_segment.is_some_and(|first| first <= last)
-        });
-        for slot in Vec::from_iter(due.map(|(&slot, _)| slot)) {
+        let oldest = self.slots.ages().take_while(|it| it.first_segment <= Some(segment));
+        let oldest = oldest.filter_map(|it| it.first_segment.and(Some(it.slot)));
+        let is_near = |state: &Slot| state.first_segment.is_some_and(|it| it <= segment + margin);
+        let unfinished = self.slots.unfinished().filter(|it| is_near(it.1)).map(|it| it.0);
+        for slot in BTreeSet::from_iter(oldest.chain(unfinished)) {
             self.close_now(slot, AbandonReason::Expired, &mut Turn { now, store });
         }
     }

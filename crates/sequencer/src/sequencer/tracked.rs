@@ -1,11 +1,12 @@
 //! The slots that are open or ended.
 //!
 //! A window can have 40,000 slots, of which a few dozen are at work. So the others *rest*: their sizes are
-//! summed up and their parents are indexed, and what runs at each tick or commit visits only the *active* ones.
+//! summed up and their parents are indexed, and what runs at each tick, commit or segment visits only the *active* ones.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::ops::Deref;
 
+use itertools::Itertools;
 use keelway_types::SlotSet;
 
 use super::slot::{Ending, Slot};
@@ -31,6 +32,21 @@ struct Resting {
     children: BTreeSet<(u64, u64)>,
     crowded: BTreeSet<u64>,
     expired: BTreeSet<u64>,
+    ages: BTreeSet<Age>,
+}
+
+/// Where a slot's records begin. Those without a record come first, and then the oldest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
+pub(super) struct Age {
+    pub first_segment: Option<u64>,
+    pub slot: u64,
+    pub has_block: bool,
+}
+
+impl Age {
+    fn of(slot: u64, state: &Slot) -> Self {
+        Self { first_segment: state.first_segment, slot, has_block: state.block_id().is_some() }
+    }
 }
 
 impl Resting {
@@ -39,6 +55,7 @@ impl Resting {
         self.children.extend(first_sets_parent(slot).map(|parent| (parent, number)));
         self.crowded.extend(slot.is_crowded().then_some(number));
         self.expired.extend(slot.may_complete().then_some(number));
+        self.ages.insert(Age::of(number, slot));
     }
 
     fn remove(&mut self, number: u64, slot: &Slot) {
@@ -46,6 +63,7 @@ impl Resting {
         first_sets_parent(slot).inspect(|&parent| _ = self.children.remove(&(parent, number)));
         self.crowded.remove(&number);
         self.expired.remove(&number);
+        self.ages.remove(&Age::of(number, slot));
     }
 }
 
@@ -120,6 +138,12 @@ impl Tracked {
     pub fn unfinished(&self) -> impl Iterator<Item = (u64, &Slot)> {
         let numbers = self.active.union(&self.resting.expired);
         numbers.map(|number| (*number, &*self.slots[number])).filter(|(_, it)| it.may_complete())
+    }
+
+    /// Of all slots, in their order.
+    pub fn ages(&self) -> impl Iterator<Item = Age> {
+        let active = self.active().map(|(number, slot)| Age::of(number, slot)).sorted_unstable();
+        self.resting.ages.iter().copied().merge(active)
     }
 
     /// Lets the ended slots rest.

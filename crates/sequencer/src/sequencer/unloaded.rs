@@ -3,8 +3,6 @@
 //! Such a slot has rows only for its first and last set, which link it to other blocks. The rest are needed only
 //! to judge a further fragment. So the caller loads them after the start, before it hands over anything of the slot.
 
-use std::collections::BTreeMap;
-
 use keelway_log::Position;
 use keelway_types::{AbandonReason, Command, Event, Now, Record};
 
@@ -15,16 +13,21 @@ use super::{Sequencer, Store, Turn};
 const MOST_SETS_AT_A_START: usize = 256 << 10;
 
 impl Sequencer {
-    /// The slots that a start from the present snapshot should not load, each with the segment of its first record.
-    pub fn slots_to_leave(&self) -> BTreeMap<u64, u64> {
+    /// The slots that a start from the present snapshot should not load, in order, each with the segment of its first record.
+    pub fn slots_to_leave(&self) -> Vec<(u64, u64)> {
         let most_sets = MOST_SETS_AT_A_START.min(self.limits.rows / 4);
         let is_crowded = self.tracked_sets() > most_sets;
-        let left = self.slots.iter().filter(|&(&slot, state)| {
-            (is_crowded || self.is_unloaded(slot))
-                && state.block_id().is_some()
-                && self.late.new_leader_at(slot).is_none()
+        if !is_crowded && self.unloaded.is_empty() {
+            return Vec::new();
+        }
+        let left = self.slots.ages().filter(|it| {
+            (is_crowded || self.is_unloaded(it.slot))
+                && it.has_block
+                && self.late.new_leader_at(it.slot).is_none()
         });
-        left.filter_map(|(&slot, state)| Some((slot, state.first_segment?))).collect()
+        let mut left = Vec::from_iter(left.filter_map(|it| Some((it.slot, it.first_segment?))));
+        left.sort();
+        left
     }
 
     /// Call it before any [`Self::replay`], with one of the [`Self::slots_to_leave`].

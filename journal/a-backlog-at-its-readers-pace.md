@@ -30,5 +30,7 @@ These are single bursts on a busy VM, in ms from the late set's packet.
 | Before | 25.4, 27.0, 25.9 | 25.8, 27.5, 26.4 |
 | No pace at all | 2.6, 2.8, 3.0 | 19.4, 37.6, 20.4 |
 | The cap, with each event priced at 72 KiB and a look each millisecond | 24.5, 21.0, 18.5 | 25.2, 21.7, 20.6 |
+| **Each priced as the largest range, and two looks a millisecond** | 17.0, 15.4, 17.1 | 17.3, 15.7, 18.5 |
 
 The first cap left the consumer idle for a third of the time, since it let more go only when 40 events were left.
+The last range now waits only for the consumer, which took 28 MB in 15 ms. The aim of 10 ms needs one that reads 3 GB/s. The last two rows had a faster `tail` than the first two may have had, since that was worked on meanwhile.

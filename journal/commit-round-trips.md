@@ -59,3 +59,27 @@ But a kill between those two calls leaves a witness without its commit. A start 
 and the start refused. We take it that a later witness had vouched for that commit; the folder was not kept. One `io_submit` for both has no such moment, and neither do writes in turn with the commit first.
 
 So a new file on a quick disk gets its two writes **in turn**, which costs a round trip. A reused file and a slow disk keep AIO. The zeros' own time says which kind of disk it is.
+
+These are single runs of full load on the busy VM, whose interrupts' core was shared. We have no run of the last row from a quiet one.
+
+| A young log's commit, µs | p50 | p99 |
+| --- | --- | --- |
+| Before | 352, 356, 385 | 3,955, 3,131, 3,419 |
+| Zeros, and only the witness by AIO | 261, 273, 237 | 588, 498, 547 |
+| **Zeros, and in turn** | 334, and 316 and 312 with late sets | 685, and 558 and 727 |
+
+So writing in turn gives back most of what the zeros gained at the median, and keeps the gain in the tail.
+
+## What stands in the way
+
+The aim is twice the floor, or 1.3 to 1.6 ms on the quiet VM. The best young log there had 1.85.
+
+| Its mean and its slowest 1%, µs | read | recovered | waiting for the ledger | commit | to the API | held |
+| --- | --- | --- | --- | --- | --- | --- |
+| The floor | 18 / 20 | 30 / 30 | 43 / 295 | 230 / 375 | 0 / 2 | 68 / 82 |
+| Full load | 148 / 437 | 117 / 361 | 285 / 747 | 403 / 656 | 22 / 94 | 102 / 200 |
+
+- **A young log writes its inode in each sync.** Only zeros avoid that. This disk has no `FALLOC_FL_WRITE_ZEROES`.
+- **A set comes every 308 µs, and a step takes longer,** so a slow set waits for two commits. Overlapping them loses on a disk with one queue and no FUA. No other disk was at hand.
+- **The ledger waits for a core behind the node's own workers.** In 3 s of round load on the busy VM it did so for 360 ms, 207 of them behind the reader. We tried longer slices for the workers, and two cores that the reader keeps off, in turns within one run. Other programs' noise hid any difference.
+- **At the quiet round load** the ledger takes 0.2 cores for 570 commits a second. The kernel has 43% of that, writing to the consumer 15%, the sequencer 10% and taking the owner's reports 10%. No part stands out, and we guess that most of it is cold caches.

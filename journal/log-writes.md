@@ -83,6 +83,7 @@ Filling wrote each byte twice until the log wrapped, and an archive's log hardly
 | **`fallocate`** | 1.18–1.28 | 2.0–2.4 | 1.12–1.13 | 4.9–7.7 | 39–40 |
 
 This is a real trade-off. Without zeros, each sync also writes the file's extents, which costs 0.4 ms at the median and gives back all that one sync gained there. But p99 is no worse, since the zeros were in the commits' way.
+[Zeros under the witnesses](commit-round-trips.md) later won a part of that back.
 We chose half the wear, and 90 lines fewer. `fallocate` beats empty files only in that commits can overlap in them. The variants are in the commit "Try writing each commit twice, writes in turn, and new files without zeros".
 
 `FALLOC_FL_WRITE_ZEROES` of Linux 6.17 should give both gains on an NVMe drive. No drive at hand supports it, so it was not tried.

@@ -55,3 +55,19 @@ A wrong guess was that this would be enough. Over 30 s, the hostile seats still 
 - With hostile seats, `Subscribe` has a p99 of 100 to 120 ms, and the API's thread is 75 to 85% busy with long cursors. `Follow` had 32 ms in one run (bug 9821).
 - With hostile seats and a `memory-limit` of 260 to 512 MiB, seven of the first eight runs lost honest blocks. In five, the port stopped reading altogether, which was bug 9720. The first guess, that the owner's accounts had become too slow, was wrong. Two others lost 98 of 7,200 and 1,169 of 9,600 on an earlier build of the sieve, and were not traced. With a fix for 9720, one run lost none and one lost 25 of 4,800 (bug 9822).
 - A release can't be taught new words. A member of 0.7.0 says that its peers are of a newer release, and they name it as one to upgrade. An observer of 0.7.0 only says that its upstream sent a bad message.
+
+## Walking the window at each segment
+
+Short runs hid a last walk. Each new segment visited every slot six times: for the checkpoint's open slots, ended slots, oldest segment and ids, for the slots that a start leaves unloaded, and for unwanted gaps. Each trim did so once more.
+The ledger does that before it tells consumers of the commit that filled the segment. At round load a segment starts 6.5 times a second, so by the slope below, a full window would stall it for 3% of the time.
+
+Resting slots are now indexed by the segment of their first record. These are single runs of `quiet-round:24` on a busy VM, in µs from that commit's being durable until the API had its next range.
+
+| Seconds into the run | 2 | 5 | 9 | 15 | 19 | 20 | 22 | 24 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 107 | 342 | 803 | 937 | 1,251 | 1,445 | 5,686 | 5,123 |
+| With the index, and still the walk for unwanted gaps | 78 | 165 | 243 | 377 | 400 | 2,321 | 514 | 457 |
+
+The figures of over 2 ms are probably waits for a core. That last walk went afterwards, and was not timed.
+
+One stays. Once the window has over 262,144 sets, which takes 40 s of round load, each checkpoint lists every complete slot. That is up to 340 kB, so its commit takes two syncs. Listing runs of slots would need a new field.

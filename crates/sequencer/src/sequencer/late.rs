@@ -245,8 +245,7 @@ impl Sequencer {
     /// A gap that wants no late block takes no packets. The owner must know that before one comes,
     /// since the host goes by its word.
     pub(super) fn close_unwanted_gaps(&mut self) {
-        let mut unwanted = self.missed.gaps.without(&self.late.wanted);
-        self.slots.keys().for_each(|&slot| unwanted.remove_slots(slot..=slot));
+        let unwanted = self.missed.gaps.without(&self.late.wanted).without(self.slots.numbers());
         if self.late.unread_below == 0 && !unwanted.is_empty() {
             self.commands.push(Command::RestoreClosed(unwanted));
         }

@@ -43,11 +43,7 @@ impl Ifma {
     fn fold(columns: [Self; 10]) -> Limbs<Self> {
         let mut limbs = [Self::splat(0); LIMBS];
         unroll!(i in [0 1 2 3 4] {
-            // Intel's 64-bit product takes three turns at the one port that multiplies. The top bits are
-            // zero, so the rotation is a shift, which the compiler would make a product again.
-            let high = columns[i + 5];
-            let times_16 = vector!(_mm512_rol_epi64::<4>(high.0));
-            limbs[i] = columns[i].add(times_16).add(high.add(high).add(high));
+            limbs[i] = columns[i].add(vector!(_mm512_mullo_epi64(columns[i + 5].0, _mm512_set1_epi64(19))));
         });
         limbs
     }

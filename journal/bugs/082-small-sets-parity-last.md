@@ -55,3 +55,14 @@ Their portable path took all four cores, had a median of 5.4 s, and lost one blo
 ## With the ring and the sieve
 
 Nothing changed, since the cost is in the sets and the ledger. Side by side on a busy machine, 2:2 had a p99 of 906, 96 and 32 ms, against 1,289, 65 and 9 before. The first pair had slow syncs. No block was lost.
+
+## With a guess of the coding
+
+A set whose data is all there is now [recovered from its batch](../cost-of-a-set.md#a-guess-of-the-coding), with no search and no turn at the owner's lock. These runs had five blocks of 2:2, in turn, on four cores of a busy machine:
+
+| | Before: p99 in ms | Cores | After: p99 | Cores |
+| --- | --- | --- | --- | --- |
+| AVX-512 | 68 | 2.1 | 12 | 1.6 |
+| AVX2 | 109, 87 | 2.6, 2.6 | 15, 11 | 1.7, 1.7 |
+
+The workers' time fell by a third, and by 42% on AVX2. The bug stays open, since the portable path and the script's twelve blocks were not run, and a set still costs the ledger 9 to 11 µs.

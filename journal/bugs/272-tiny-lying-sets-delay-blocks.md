@@ -23,3 +23,11 @@ At 6c29d806, three runs on a quiet machine had a p99 of 32 to 34 ms, and one on 
 
 It still shows. Side by side on a busy machine, the p99 was 26, 20 and 23 ms, against 18, 16 and 28 before. Two runs beside other scripts had 81 and 199 ms, and one on a quiet machine with AVX2 had 37.
 The liars' packets are authentic, so their checks are paid back, and readers still make them whenever the sieve is half full.
+
+## With cheaper turns
+
+[Cheaper fair queues](../cost-of-a-set.md#less-under-the-owners-lock) took about a tenth off the workers' time, and did not help the honest blocks. On AVX2 in a busy machine, five runs before had a p99 of 15 to 30 ms, and seven after had 20 to 39.
+Switching off the runs of tiny sets, the skipped reviews or both gave 14 to 27. The p50 was 7 to 11 ms in all of them.
+
+The liars' sets take all four cores whatever each costs, since spare time goes to what was put aside. By reasoning, an honest packet then waits for its batch of 256 tiny sets, which takes 2 to 5 ms, and for a step of the ledger.
+So the next thing to try is a batch that reports its cheap slots' sets before it checks the dear slots' packets.

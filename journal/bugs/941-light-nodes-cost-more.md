@@ -50,3 +50,18 @@ It removes only a sixth to a quarter of the further CPU, and adds to the memory,
 1. Check each signature once in a round of the sample. A set's fragments share one, but `authenticate` shares a check only within a call, and each call gets four packets. That needs no tables.
 2. Count the wake-ups of `kw-api` by task, and let those that poll wait for a change. The sample alone can make ten a second: its timer, and the pool's answer.
 3. Take a heap profile of one member among 1,000.
+
+## With a cheaper sample
+
+The sample now skips each packet whose signature has opened no set, and checks the rest with the workers' tables, once for each set. These are 12 nodes for 10 s, beside 0.6.0 on the same cores, one run each:
+
+| | 0.6.0 | This build |
+| --- | --- | --- |
+| With the tables alone: cores; the pool's samples | 0.077; 264 | 0.085; 1,405 |
+| Also skipping: cores; the pool's samples | 0.082; 270 | 0.084; 784 |
+| Resident MiB | 21.6 | 43.0 |
+
+0.6.0 was built with less optimization. A like build with the tables alone took 0.089 cores, so 2 to 8% more CPU is left, in `kw-api`, the relay and the pool. 1,000 nodes were not run.
+**The memory has doubled,** so the script still fails. A small member's two rings of 6 MiB are resident; the rest is not traced.
+
+A fifth of the worker's time, on both versions, goes on lone checks of forgeries without tables. Tables of 6 KiB for the whole window would save that for 1 MB. That was not tried.

@@ -30,3 +30,7 @@ On four quiet cores with AVX-512 and the log in memory, three runs had a p99 of 
 ## With the ring and the sieve
 
 `churn:9` had a p99 of 18 ms on a quiet machine with AVX2, and 28 on a busy one with AVX-512. Both keep the promise, but so did the last three runs before, and nothing was changed for it.
+
+## With cheaper turns
+
+One run of `churn:9` with [cheaper fair queues](../cost-of-a-set.md), on a busy machine with AVX-512, had a p99 of 20 ms on 1.27 cores. That is no proof of a fix.

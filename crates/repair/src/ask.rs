@@ -135,6 +135,15 @@ impl Repairer {
         }
     }
 
+    /// Whether the others have got the block while this node was away, so that its fragments need no relay.
+    /// They would come at under half the rate of images.
+    fn has_spread_without_node(&self, slot: u64, view: &View) -> bool {
+        let is_whole = |it: &&Partner| it.offers.get(&slot).is_some_and(|offer| offer.id.is_some());
+        self.catch_up.is_some()
+            && slot < view.past_below()
+            && self.partners.iter().filter(is_whole).count() > 1
+    }
+
     /// Whether the request leaves nothing of an unseen slot to ask for, as is usual with small blocks.
     fn covers_slot(&self, open: &OpenRequest, view: &View, now: Duration) -> bool {
         let Want::Sets(stretches) = &open.want else { return false };
@@ -187,6 +196,7 @@ impl Repairer {
         let need = match plan.is_live(now) {
             true => Need::Live,
             false if slot < view.slot_before_tip(FRESH_TIME) => Need::Images,
+            false if self.has_spread_without_node(slot, view) => Need::Images,
             false => Need::Fragments,
         };
         if need == Need::Images && now < self.downlink.opens_at() {

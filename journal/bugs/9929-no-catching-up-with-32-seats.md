@@ -1,6 +1,6 @@
 # 9929: with 32 seats at 50 ms, a member that missed 30 s does not catch up
 
-Status: open
+Status: fixed
 
 Found by a model testing several proposers. No release had it.
 
@@ -12,6 +12,8 @@ Found by a model testing several proposers. No release had it.
 
 **Its fix.** Past 2,048 rows, a row's fixed size does not count towards the limit, and one search lets go of many lists.
 
-**What is left.** Peers now answer in 0.1 s, but the same run was still unready after 49 s, with 12,281 of 30,784 slots to go. That is about 380 a second. The likely cause is the cost of each step, which is [bug 9860](9860-repair-walks-the-whole-window.md).
+**Second cause.** The same run was then still unready after 49 s, at about 380 slots a second. Each step of repair walked the window ([bug 9860](9860-repair-walks-the-whole-window.md)), and each request carried one block.
 
-**Test of the first cause.** `the_rows_of_a_window_of_32_seats_leave_room_for_their_lists`.
+**Its fix.** See [the design and its figures](../repair-follows-changes.md). What is left on busy cores is [bug 10100](10100-status-slows-catching-up-with-seats.md).
+
+**Tests.** `the_rows_of_a_window_of_32_seats_leave_room_for_their_lists` and `only_a_chain_with_seats_joins_calls_and_within_the_limits_of_a_request`.

@@ -28,7 +28,9 @@ Each cell is one run on a busy machine, with logs in memory. The time runs from 
 **Under loss** the rate was never the trouble: 85% of the data came in 1.2 s, and the rest took another second. `ss` showed one connection in back-off with 1.3 MB behind it, while the others were idle. Those requests were reserved for over a second.
 
 **Fresh slots** come as fragments, so that the node can relay them. At peak load those are 640 MB, and they came at 450 MB/s through the workers. We first took them all as images while catching up. That failed three tests: a lone partner that offered a slot still to come kept the node unready for 30 s, for one.
-Now a block comes as images only if two partners have it whole, which also shows that it needs no relay.
+Now a block comes as images only if two partners have it whole, which also shows that it needs no relay. That gained little: 460 and 550 MB/s in two runs.
+
+**What stands in the way at peak load** is the ledger's one thread. In the second of those runs it was 91% busy, at 38 µs a set, and 40 MB of sets waited for it. A quarter of that was faults on fresh pages, and a third was its two copies of each byte.
 
 ## What we did not do
 

@@ -372,7 +372,7 @@ impl<T: Own> Leading<T> {
         let permitted = Vec::from_iter(permitted.map(|it| it.1.place().0));
         let is_wanted = |&&(hop, it): &&(Hop, &T)| {
             hop.peer().is_some_and(|peer| peer != next)
-                && is_copied(it)
+                && (is_copied(it) || self.reserve.holds_some(it.place().0))
                 && !permitted.contains(&it.place().0)
         };
         Some((next, routed.iter().filter(is_wanted).map(|it| it.1).collect()))

@@ -148,6 +148,10 @@ impl<T> Reserve<T> {
         self.held += 1;
     }
 
+    pub fn holds_some(&self, key: SetKey) -> bool {
+        self.sets.get(&key).is_some_and(|set| !set.held.is_empty())
+    }
+
     /// Whether `relay` can have another position. It can't if the set would then depend on it, or if it has lost one.
     pub fn admits(&self, key: SetKey, relay: PeerIndex) -> bool {
         self.sets.get(&key).is_none_or(|set| {

@@ -90,6 +90,8 @@ struct Set {
     taken: BTreeSet<(u8, PeerIndex)>,
     /// By position, how long after the set's first send it left for a relay that passed it on.
     passed_on: BTreeMap<u8, u32>,
+    /// How many fragments the next leader got directly.
+    direct: Option<usize>,
 }
 
 impl Set {
@@ -104,7 +106,8 @@ impl Set {
 
 /// Member 0 leads ten sets in each slot of its seat. Returns the sets, and the probes since the first.
 fn lead(mut conduct: impl FnMut(PeerIndex, u32) -> Conduct) -> (Vec<Set>, usize) {
-    let ((list, routes), schedule) = (cluster(MEMBERS, 0), |_| Some(identity(0)));
+    let ((list, routes), schedule) =
+        (cluster(MEMBERS, 0), |slot| Some(identity(if slot < 16 * 20 { 0 } else { 199 })));
     let (mut leading, mut turn) = (Leading::default(), Turn::new(&routes, &schedule));
     let (mut sets, mut rng) = (vec![Set::default(); SETS as usize], StdRng::seed_from_u64(1));
     let (mut answers, mut echoes, mut reports, mut probes) = (vec![], vec![], vec![], 0);
@@ -121,7 +124,12 @@ fn lead(mut conduct: impl FnMut(PeerIndex, u32) -> Conduct) -> (Vec<Set>, usize)
             let new = leading.summon(key.slot, &mut turn, &mut rng, now);
             summonses.entry(key.slot).or_default().extend(new);
             let send = |it| Some((leading.send(&it, &mut turn, now)?, it));
-            hops.extend((0..64).map(|position| Fragment(key, position)).filter_map(send));
+            let sent =
+                Vec::from_iter((0..64).map(|position| Fragment(key, position)).filter_map(send));
+            let routed = Vec::from_iter(sent.iter().map(|(hop, it)| (*hop, it)));
+            sets[number as usize].direct =
+                leading.direct(&routed, &mut turn, now).map(|it| it.1.len());
+            hops.extend(sent);
         }
         for (hop, Fragment(key, position)) in hops {
             let (relay, number) = (hop.peer().unwrap(), key.slot as u32 / 16 * 10 + key.index / 32);
@@ -161,7 +169,7 @@ fn in_the_calm_near_relays_get_46_positions_of_each_set_and_nobody_is_probed_aga
         assert_eq!((set.relays.len(), set.near()), (46, 46));
         assert!(BTreeSet::from_iter(&set.relays).len() >= 12);
     }
-    assert_eq!(probes, 0);
+    assert_eq!((sets[199].direct, probes), (Some(46), 0));
 }
 
 #[test]

@@ -50,7 +50,8 @@ These are from a busy machine, one run each: the least, middle and slowest of si
 | And 4 | 154; 165; 176. Then 128; 147; 153, and 157; 164; 169 |
 | And 5 | 119; 138; 147. Then 132; 140; 160 |
 
-**The target of 100 ms is missed there.**
+The first and the last build then ran in turn there, three times, with four members. Their middle blocks took 308, 289 and 274 ms before, and 138, 126 and 120 after. The slowest were 330 and 145.
+**The target of 100 ms is missed.** No quiet machine has timed this.
 
 ### `Produce` of 40 MB
 
@@ -73,9 +74,9 @@ On the same quiet machine, with six cores for each member and 2 s in each run. A
 | Changes 1 to 4 | 7.6; 16 | 8.4; 15 | 9.2; 15 |
 | And 5, with the wide window below | 14; **1,711** | 3.0; 7.4 | 3.8; 13 |
 
-In the bad run the leader fell 406 ms behind, and some blocks came 2.3 s late. That was not traced. A leader that has been held up now sends as fast as its `upload` allows, so the others' cores may have been overrun, and left those blocks to repair.
+In the bad run the leader fell 406 ms behind, and some blocks came 2.3 s late. That was not traced. A leader that has been held up now sends as fast as its `upload` allows, so the others' cores may have been overrun, and left those blocks to repair. But two pauses of a leader for 400 ms on the busy machine did not show it: the p99 afterwards was 27 and 18 ms.
 
-On the busy machine, with four cores each and all changes, one run gave 11; 25 in the calm, 11; 28 while a member was dead, and 12; 22 while one was frozen. The target for those is 20.
+On the busy machine, with four cores each and all changes, one run gave 11; 25 in the calm, 11; 28 while a member was dead, and 12; 22 while one was frozen. The target for those is 20. A later calm run gave 4.0; 17.
 
 ## Tried and dropped
 

@@ -1,4 +1,5 @@
-"""A member's host submits signed blocks of 40 MB, 12 sets in a call and three calls at a time.
+"""A member's host submits signed blocks of 40 MB, 12 sets in a call and six calls at a time.
+Three do for a fast host, but three Python processes need a whole slot just to send a block.
 
 Exit 1 if the middle one of five takes longer than a slot of peak load. control=1 has 4 MB blocks.
 """
@@ -9,7 +10,7 @@ import time
 
 from rigs.load import Api, Net, Sets, opt
 
-SETS, SETS_PER_CALL, CALLS, SLOT_S = 130 if opt("control", 0) else 1298, 12, 3, 0.2
+SETS, SETS_PER_CALL, CALLS, SLOT_S = 130 if opt("control", 0) else 1298, 12, 6, 0.2
 
 
 def request(block: Sets, first: int) -> bytes:
@@ -39,7 +40,6 @@ for slot in [slot for slot in range(960, 1000) if net.key(slot) is node.key][:5]
     block = Sets(node.key, slot, SETS, poff=500)
     requests = [request(block, first) for first in range(0, SETS, SETS_PER_CALL)]
     start, times = processes.Barrier(CALLS), processes.SimpleQueue()
-    # One Python process can't send that fast.
     for call in range(CALLS):
         processes.Process(target=submit, args=(requests[call::CALLS], start, times)).start()
     began, ended, taken = zip(*(times.get() for _ in range(CALLS)), strict=True)

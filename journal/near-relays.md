@@ -96,6 +96,8 @@ With 10% loss on every hop, no block was lost, and the excess was 8.6; 44. Where
 
 [Relay](../docs/internals/relay.md#the-model-against-real-nodes) has the runs beside the model. They were made before witnesses had to prove a relay. The cost agrees within 3%, medians within 5 ms, and p99s within 7 ms, but for 19 ms with withholders.
 A first run of the four seats, on an earlier commit and as busy a machine, had a p99 of 65 against the model's 29.
+Sixteen seats on 72 nodes, in rounds of 400 ms and 300 kB, gave 30; 78 against the model's 10; 46, a round's excess of 9.5; 13 against 5.6; 12, and a cost of 5.40 against 5.13. No block was lost.
+All seats send at once there, and the rig handed over 7% of the packets more than 5 ms late. So that run does not confirm the model's excess of a block, and the rig can't carry round load itself.
 
 | One proposer, 80 nodes | Excess | Cost |
 | --- | --- | --- |

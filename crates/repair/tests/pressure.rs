@@ -171,11 +171,11 @@ fn a_partner_that_delays_its_answers_slows_no_other() {
 #[test]
 fn the_end_of_a_backlog_does_not_wait_for_answers_that_are_stuck() {
     let mut node = Node::new(125.0, 2);
-    node.held_below = 3;
-    node.delay = Box::new(|peer, now| ms(1500) * u32::from(peer.0[0] == 1 && now > ms(600)));
-    node.run(ms(1400));
+    node.held_below = 1;
+    node.delay = Box::new(|peer, now| ms(1500) * u32::from(peer.0[0] == 1 && now > ms(20)));
+    node.run(ms(900));
     let held = node.view.slots.values().map(|it| it.holding.indices()).sum::<usize>();
-    assert_eq!(held, 3 * FULL_BLOCK as usize);
+    assert_eq!(held, FULL_BLOCK as usize);
 }
 
 /// As on a machine whose cores are busy with other programs.

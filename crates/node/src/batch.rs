@@ -55,6 +55,7 @@ impl Run for Cells {
         self.1.len()
     }
 
+    #[inline]
     fn packet(&self, at: usize) -> Packet<'_> {
         self.0.packet(&self.1[at])
     }

@@ -19,10 +19,20 @@ impl Port {
         if queue == Queue::Open && book.conducts().next().is_none() {
             return;
         }
+        // A stranger's bare fragment has no ticket, and its end is a cache miss.
+        let may_have_one = |cell: &Cell| {
+            queue == Queue::Ticketed
+                || ![DATA_BYTES, PARITY_BYTES].contains(&self.bytes(cell).len())
+        };
         for at in 0..cells.len() {
-            let later = cells.get(at + PREFETCHED_TICKETS).and_then(|it| self.cells.tail(it));
-            later.inspect(|&tail| keelway_kernels::prefetch_value(tail));
+            let later = cells.get(at + PREFETCHED_TICKETS).filter(|it| may_have_one(it));
+            later
+                .and_then(|it| self.cells.tail(it))
+                .inspect(|&it| keelway_kernels::prefetch_value(it));
             let cell = &mut cells[at];
+            if !may_have_one(cell) {
+                continue;
+            }
             let ticket = self.cells.tail(cell).copied().map(Ticket);
             let pair = ticket.and_then(|it| book.holder(&it));
             let has_priority = pair.is_some_and(|it| !it.conduct.is_suspended());

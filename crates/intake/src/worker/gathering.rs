@@ -53,10 +53,11 @@ impl Gathering {
         let Some(group) = groups.get(packet.id) else { return false };
         let member = |number| parking.member(packet.id, number);
         let has_grown = member(group.newest).is_some_and(|it| it.run != packet.run);
-        let has_gathered = member(packet.earlier).is_some_and(|it| it.state == State::Gathering);
+        let came_later = member(packet.earlier)
+            .is_some_and(|it| it.run != packet.run || it.state == State::Gathering);
         let is_short = group.check == Check::NotYet && group.shown.count() < group.needs.into();
         let may_be_last = number == group.newest && group.shown.is_prefix();
-        if !(is_short && (has_grown || has_gathered)) || self.pauses.len() >= MOST_PAUSES {
+        if !(is_short && (has_grown || came_later)) || self.pauses.len() >= MOST_PAUSES {
             return false;
         } else if may_be_last {
             let end = parking.since(&packet) + PAUSE_GAPS * usual_gap(packet, parking);

@@ -16,6 +16,11 @@ pub trait Run: Send + Sync {
     /// One of its packets, counting from 0.
     fn packet(&self, at: usize) -> Packet<'_>;
 
+    /// All of them, for one dynamic call.
+    fn packets(&self) -> Vec<Packet<'_>> {
+        (0..self.count()).map(|at| self.packet(at)).collect()
+    }
+
     /// Whether its source wants the room back. Its parked packets are then settled or turned away.
     fn is_needed(&self) -> bool;
 

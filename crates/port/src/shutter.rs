@@ -5,7 +5,7 @@
 //!
 //! A node without peers can't repair a slot, so its queue goes by the slots that are sending:
 //!
-//! - While it is shut, it still lets those in. It also shuts long before it would overflow again.
+//! - After an overload, it shuts long before it would overflow again, and still lets those slots in.
 //! - When a flood fills the sockets, it is first *narrowed*: it drops only the slots before those.
 
 use std::ops::RangeInclusive;
@@ -27,7 +27,9 @@ const OVERLOAD_LASTS: Duration = Duration::from_secs(5);
 /// Sockets overflow only above the first of these parts. A queue that lets nothing in opens at the second.
 const FULL: f32 = 0.5;
 const EMPTIED: f32 = 0.125;
-/// It also opens if fewer packets come, which is under a tenth of full load.
+/// A narrow queue always has drops, so only this shows its overflow. The kernel frees a socket by quarters.
+const BRIM_FULL: f32 = 0.75;
+/// A shut one also opens if fewer packets come, which is under a tenth of full load.
 const CALM_PER_S: f32 = 20_000.0;
 
 /// A shut queue lets the sending slots in for this long. One that never ends would otherwise keep it shut.
@@ -37,7 +39,8 @@ const SHUTS_EARLY_FOR: Duration = Duration::from_secs(1);
 const EARLY: f32 = 0.2;
 /// A flood narrows a queue once it has filled this much more of the sockets. After a pause they only get emptier.
 const FILLING: f32 = 0.125;
-/// It stays narrow for at least this long, since a change of filter takes a system call for each socket.
+/// It stays narrow for at least this long, since a change of filter takes a system call for each socket. One that
+/// overflows for as long is shut.
 const NARROW_FOR: Duration = Duration::from_millis(100);
 /// What a packet takes of a socket's buffer.
 const SOCKET_BYTES_PER_PACKET: usize = 2304;
@@ -148,14 +151,18 @@ impl Shutter {
             }
             return;
         }
-        let overflows = drop_rate > Some(0.0) && fullness > FULL;
+        let full = if self.state == State::Open { FULL } else { BRIM_FULL };
+        let overflows = drop_rate > Some(0.0) && fullness > full;
         // In a flood the ring is read first, and so its wait does not grow.
         let is_outrun = now < self.outrun_until || self.state != State::Open;
-        let is_overloaded = overflows && is_outrun && self.note_overflow(now) > LONGEST_BURST;
+        let burst = if self.state == State::Open { LONGEST_BURST } else { NARROW_FOR };
+        let is_overloaded = overflows && is_outrun && self.note_overflow(now) > burst;
         let was_overloaded = now < self.shuts_early_until;
         // A forger's pulses would keep a member's honest strangers out for longer than they last.
-        if (is_overloaded || (was_overloaded && with_ring > EARLY)) && (self.is_lone || !is_flooded)
-        {
+        if is_overloaded && (self.is_lone || !is_flooded) {
+            // The overflow has spoiled the slots that are sending.
+            (self.state, self.admitted) = (State::Shut { since: now }, NONE);
+        } else if was_overloaded && with_ring > EARLY {
             (self.state, self.admitted) = (State::Shut { since: now }, sending.unwrap_or(NONE));
         } else if let Some(sending) = sending.filter(|_| is_flooded) {
             let is_filling =

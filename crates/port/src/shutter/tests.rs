@@ -79,6 +79,8 @@ fn a_flood_neither_shuts_nor_narrows_a_members_queue() {
 fn a_lone_queue_lets_the_sending_slots_in_while_it_is_shut_but_not_for_ever() {
     let queue = &mut Watched::new(true).outrun();
     assert_eq!(queue.run(28, 0.9, 1000), 1);
+    assert_eq!(queue.shutter.admitted, NONE, "an overflow has spoiled them");
+    assert_eq!([queue.empty_after(100), queue.look(0.25, 0)], [ALL, SENDING]);
     assert!((1..30).all(|_| queue.look(0.1, 0) == SENDING));
     assert_eq!([0, 5000, 10].map(|dropped| queue.look(0.3, dropped)), [NONE, NONE, ALL]);
     assert_eq!(queue.run(100, 0.3, 0), 0, "the load has ended");
@@ -106,7 +108,7 @@ fn only_a_flood_that_fills_the_sockets_narrows_a_lone_queue() {
 
     let queue = &mut Watched::new(true).flooded();
     assert_eq!(admitted(queue, filling), [ALL, ALL, RECENT]);
-    assert_eq!(queue.run(100, 0.2, 20_000), 0, "the filter's drops are no overflow");
+    assert_eq!(queue.run(100, 0.7, 20_000), 0, "the filter's drops are no overflow");
     assert_eq!(queue.empty_after(0), ALL);
     assert_eq!(admitted(queue, filling), [ALL, ALL, RECENT]);
     assert_eq!([10, 100].map(|ms| queue.empty_after(ms)), [RECENT, ALL]);
@@ -115,7 +117,7 @@ fn only_a_flood_that_fills_the_sockets_narrows_a_lone_queue() {
 #[test]
 fn a_narrow_queue_that_keeps_overflowing_is_shut() {
     let queue = &mut Watched::new(true).flooded();
-    assert_eq!(queue.run(29, 0.9, 5000), 1);
+    assert_eq!(queue.run(9, 0.9, 5000), 1);
     assert_eq!([queue.empty_after(100), queue.look(0.0, 0)], [ALL, RECENT]);
     assert_eq!(queue.look(0.25, 0), SENDING);
 }

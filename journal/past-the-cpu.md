@@ -8,3 +8,85 @@ Bugs [9700](bugs/9700-few-blocks-far-past-the-cpu.md), [9802](bugs/9802-peak-flo
 - The kernel drops only the copies of finished sets. A node that is behind has finished none of the sets that are coming, so it gets all 2.4 copies of all 64 fragments.
 
 So a node that could just hold a load never recovers from its first stall. The only cheap place to shed is the kernel.
+
+[The architecture](../docs/internals/architecture.md#past-the-cpu) has the rule that came of this.
+
+## Finding the cause
+
+Bug 9803 said that blocks were lost with idle cores. The threads' own times showed that those nodes had one or two workers, and that these were busy. One run each, with the ring's size forced:
+
+| Workers | Ring, cells | Load | Blocks |
+| --- | --- | --- | --- |
+| 2 | 2,048 | peak flood | 0 of 10 |
+| 2 | 8,192 | peak flood | 0 of 10 |
+| 2 | 32,768 | peak flood | 10 of 10 |
+| 7 | 2,048 | peak flood | 10 of 10 |
+| 1 | 4,096 | full load and a flood | 0 of 5 |
+| 1 | 32,768 | the same | 5 of 5 |
+
+So it takes both few workers and a small ring.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| The kernel drops the slots that were given up, as bug 9700 proposed | Not built. Their packets come by the ring while the node has nothing else to do, so it would save a tenth of an idle core |
+| A rank for each slot, in a table | Not built. Classic BPF has no tables, so a node without rights would gain nothing |
+| A classic program that drops junk, as bug 9802 proposed | Not built. Junk is 100,000 of the flood's 2.4 million packets |
+| The kernel drops the first packet of each signature, or repeats by header | Not built. The first loses blocks without parity, and the second lets a forger's early copy hide the real fragment |
+| **One range of slots** | Two words for the eBPF filter, and 17 steps of classic BPF |
+
+A leader who sends far from the others stretches the range. The queue then acts as it did before, so the slots that are given up stay a set.
+
+## Figures
+
+Blocks that came, in each run. The Xeon has AVX-512, and compilers kept its other cores busy. The EPYC has AVX2, and was idle. Its runs are from before the changes under "Wrong guesses", and its "before" is from [the ring's figures](figures-of-the-ring.md).
+
+| Load | Xeon, before | Xeon, after | EPYC, before | EPYC, after |
+| --- | --- | --- | --- | --- |
+| Peak flood at 256 MiB | 0, 1 of 10 | 10, 4, 4, 7, 6, 9 | | 11, 9 of 15 |
+| Full load and a flood, `owners = 1` | 0, 0, 0 of 5 | 4, 4, 4 | | 6, 4 of 7 |
+| Peak flood without rights | 8, 9 of 10, on 6.3 cores | 10, 10, 10, on 5.1 | 11, 14 of 15, on 7.4 | 15, 15, on 5.6 |
+| The same, aimed at the tip | 10 of 10 | 9 | | |
+| Peak flood on two cores | 12 of 15 | 20 of 20, 15 of 15 | | 4, 15 of 20 |
+| Forgers on two cores | 1 of 15 | 5, 1 | | |
+| Round load on one core | 260 of 1,280, with AVX2 forced | 587, with AVX-512 | | |
+| Peak load on one core | 16 of 30 | 17, 16, 25; with AVX2 forced, 4 | | 0, 2 |
+| 1.5 times that | | 0, 0 of 25 | | |
+
+Narrowing gives nearly all of the gain, since the first, second, third and fifth rows seldom shut. Shutting early has no gain that stands out at peak load, where one block overflows the buffers by itself. The two runs of the round load are not comparable.
+
+After an overload, a shut queue had been read within 25 to 440 ms in the runs that were traced.
+
+## Wrong guesses
+
+- **That the slots under way are always worth sparing.** After an overflow they have already lost packets, and letting them in kept the queue shut for 260 ms in place of 60. Only an early shut spares them now.
+- **That half-full sockets with drops are overflowing.** A narrow queue always has drops, so it was shut at 55%, which cost a block. It now takes three quarters.
+- **That the first good run had fixed 9803.** It kept 10 of 10, and the next kept 4.
+
+"Try copying parked packets out of a small ring" leaves the whole ring for stalls. It kept 9 and 10 blocks at 256 MiB against 6 and 9, and the same 4 of 5 with one worker. It was taken out, since it takes 10 MB beside the sockets' pool, which the plan counts only once.
+
+## What stands in the way
+
+At peak load a block has 200,000 packets, and a one-core node's ring and sockets hold 90,000. With AVX2 it works off under half of a block while that comes, so even a block that has the node to itself overflows.
+Only dropping exact repeats in the kernel would change that, by a keyed hash of each whole datagram.
+
+## What the filter costs the kernel
+
+The kernel's cores in the peak flood, with a trial switch for each row:
+
+| The filter | Xeon | EPYC |
+| --- | --- | --- |
+| as it is | 3.0 | 6.8, 6.4; 5.5 in a run of 110 s |
+| judges each packet, but copies none | 1.75 | 4.9, 4.7 |
+| reads the ring's head with an atomic add, to own its cache line at once | 3.3, 3.25 | 6.1, 5.6 |
+| runs at the link's ingress | 2.1 | 3.1, 3.1 |
+
+- On the Xeon the program is half of the kernel's time. Of that, 60% is the wait for the cell's 20 cache lines, 11% the ring's head, and 9% the miss in the table of finished sets.
+- A ring of 3 MB in place of 46 did not shorten that wait: at peak load, 0.99 cores against 1.03 on the Xeon, and 2.1 against 2.0 and 2.3 on the EPYC.
+- On the EPYC, a filter that copied nothing would still miss the target of 3.5. The link's ingress meets it, so the cost lies in IP, UDP and the socket.
+- `filter-link` still can't be the default, since it runs ahead of the firewall.
+- The atomic add gained on one machine what it lost on the other, and within the spread of the first row. It was not kept.
+
+A member's ticketed duplicates were thought to be its main cost. Its profile in the peak flood has no such peak: the largest item was 5% for finding the tickets of strangers' packets, which bare fragments now skip.
+Filtering those duplicates would also have to stop whenever a leader has summoned the node as a witness, so it was not built.

@@ -50,3 +50,5 @@ It was taken back: it saves blocks beyond the contract's load, and was slower in
 
 The sockets no longer overflow: no run lost a packet there. With `spin=8 k=8` the node got 1.3 to 1.4 cores, and finished 6, 11 and 12 of 12 blocks. The first two runs filled its memory, and it turned packets away.
 With `spin=4 k=8` it finished all in three runs. So it still lacks CPU for these sets.
+
+One later run, with [slow sets gathered](../gathering-slow-sets.md), finished all 12 on 1.2 cores, with a p99 of 7 s. Nothing was changed for this bug: its packets go aside and the sockets don't overflow, so [the kernel drops no slot](../past-the-cpu.md).

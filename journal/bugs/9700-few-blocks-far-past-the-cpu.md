@@ -13,7 +13,7 @@ On a busy machine, `'round:3 --forgers'` also lost 0, 15 and 1 of 960 blocks, in
 
 **Partly fixed.** A shut queue now lets in the slots that are under way, shuts before it overflows, and also shuts in a flood. See [past the CPU](../past-the-cpu.md) for the figures.
 
-**What is left.** A block is lost if it overflows the ring and the sockets by itself. A node that is behind has finished none of the sets that are coming, so the kernel drops no copy, and all 200,000 packets of a block at peak load must wait.
+**What is left.** With AVX2, `peak:6` on one core still finishes 0 to 4 blocks of 30. A block is lost if it overflows the ring and the sockets by itself. A node that is behind has finished none of the sets that are coming, so the kernel drops no copy, and all 200,000 packets of a block at peak load must wait.
 
 **A fix to try.** While the ring is full, have the kernel drop exact repeats, by a keyed hash of the whole datagram. A hash of the header alone would let a forger's early copy hide the real fragment.
 

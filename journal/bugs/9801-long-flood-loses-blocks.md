@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** Not known. The VM's host took cores away during that run, so a stall may have overflowed the ring, after which the node reads the dearer sockets. Fixes to the sieve have come since, and the run was not repeated.
 
-**What to try.** Repeat it on idle cores, and then with pauses of 20 to 100 ms. See [the figures](../figures-of-the-ring.md).
+**Since then.** A flood that fills the sockets now has its old slots [dropped in the kernel](../past-the-cpu.md), which ends the state in which such a node stayed behind. One run of 110 s on the same kind of machine, with a pause of 40 ms every 3 s, kept all 548 blocks. The ten minutes were not repeated, so this stays open.

@@ -1,6 +1,6 @@
 # 9803: a node with little memory or one worker loses most blocks in a flood
 
-Status: fixed
+Status: open
 
 Found by a model that measured the sieve.
 
@@ -10,6 +10,10 @@ Found by a model that measured the sieve.
 
 **Cause.** The idle cores had no worker: those settings leave one or two, and they were busy. With a ring of 32,768 cells they just held the flood. A small ring overflowed at the first stall, and a packet from the sockets costs ten times as much to read, so they never caught up.
 
-**Fix.** When a flood fills the sockets, the kernel drops the slots before those that are sending, which is nine tenths of a flood over the window. See [past the CPU](../past-the-cpu.md). With `owners = 1`, the flood's first 20 ms can still cost a block, since the buffers hold no more.
+**Partly fixed.** When a flood fills the sockets, the kernel drops the slots before those that are sending, which is nine tenths of a flood over the window. Such nodes now keep 4 to 10 blocks of 10. See [past the CPU](../past-the-cpu.md).
 
-**Test.** `only_a_flood_that_fills_the_sockets_narrows_a_lone_queue` and `the_kernel_drops_just_the_slots_that_a_lone_queue_shuts_out`.
+**What is left.** The sieve holds half of a ring of 2,048 cells, and the workers' batches a quarter, so 0.3 ms are left for a stall. With `owners = 1`, the sockets overflow within 20 ms, before the flood is known as one.
+
+**A fix to try.** Give the ring 12 MiB before the limit goes to other parts, or copy parked packets out of a small ring. The second kept 9 and 10 blocks against 6 and 9, but its 10 MB have no budget.
+
+**Test.** `flood_outruns_node.py case=memory`. The fixed part has `only_a_flood_that_fills_the_sockets_narrows_a_lone_queue` and `the_kernel_drops_just_the_slots_that_a_lone_queue_shuts_out`.

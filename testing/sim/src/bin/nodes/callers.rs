@@ -1,5 +1,6 @@
 //! A host's fetches and histories. The blocks must be the leader's, and a denial must be true.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -73,6 +74,22 @@ fn check_denial(index: usize, slot: u64, asked: Duration, speaks_for_all: bool, 
     }
 }
 
+/// The slots whose blocks came after a later slot's. Each must be the parent of a block that was still to come.
+fn out_of_order(given: &[u64]) -> Vec<u64> {
+    let mut late = Vec::new();
+    for (at, &slot) in given.iter().enumerate() {
+        let (before, after) = given.split_at(at);
+        if before.iter().any(|&other| other > slot) {
+            let is_to_come = |child: u64| after.contains(&child) || !before.contains(&child);
+            if !world().children_of(slot).any(is_to_come) {
+                fail(format_args!("a history gave its blocks in the order {given:?}"));
+            }
+            late.push(slot);
+        }
+    }
+    late
+}
+
 async fn fetch(node: &NodeHandle, index: usize, slot: u64) -> Result<(), Refusal> {
     let (id, asked) = (world().signed[&slot].id().expect("it is honest"), os::now());
     trace(format_args!("fetches block {slot}"));
@@ -96,22 +113,22 @@ async fn history(
 ) -> Result<(), Refusal> {
     trace(format_args!("asks for the history of {slots:?}"));
     let (mut history, asked) = (node.history(*slots.start(), *slots.end())?, os::now());
-    let (mut given, mut gaps) = (Vec::new(), Vec::new());
+    let (mut given, mut ids, mut gaps) = (Vec::new(), BTreeSet::new(), Vec::new());
     while let Some(item) = history.next().await? {
         match item {
             HistoryItem::Block(fetched) => {
                 check_block(&fetched);
                 given.push(fetched.block.slot);
+                if !ids.insert(fetched.block.id) {
+                    fail(format_args!("a history gave the last of {given:?} twice"));
+                }
             }
             HistoryItem::Gap(gap) => gaps.push(gap),
         }
     }
-    // A parent that was out of reach at its own turn comes just before its child, and so after other seats' blocks.
-    let seats = scenario().seats.count;
-    if !(0..seats).all(|seat| given.iter().filter(|&slot| slot % seats == seat).is_sorted()) {
-        fail(format_args!("a history gave its blocks in the order {given:?}"));
-    }
-    for slot in slots.filter(|slot| !given.contains(slot)) {
+    // A block that comes late was denied at its turn, so that denial must be true too.
+    let late = out_of_order(&given);
+    for slot in slots.filter(|slot| !given.contains(slot) || late.contains(slot)) {
         match gaps.iter().find(|gap| (gap.first_slot..=gap.last_slot).contains(&slot)) {
             Some(gap)
                 if gap.reason == "damaged_log" && scenario().has_failed_reads(index, asked) => {}

@@ -97,6 +97,11 @@ impl World {
         self.signed.keys().copied().filter(|&slot| self.chain.is_honest(slot))
     }
 
+    /// The slots whose signed blocks name a block of `slot` as their parent.
+    pub fn children_of(&self, slot: u64) -> impl Iterator<Item = u64> {
+        self.chain.parents.iter().filter(move |it| *it.1 == Some(slot)).map(|it| *it.0)
+    }
+
     /// Whether a node is sure to have held a block ever since then. A small log may have trimmed it.
     pub fn has_held(&self, node: usize, slot: u64, since: Duration) -> bool {
         let seen = self.nodes[node].holdings.blocks.get(&slot);

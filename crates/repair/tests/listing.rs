@@ -7,12 +7,15 @@ use std::collections::BTreeSet;
 
 use keelway_fragment::Root;
 use keelway_log::Disk;
+use keelway_peers::Request;
 use keelway_peers::checked::Page;
+use keelway_repair::View;
 use keelway_repair::local::LocalLog;
-use keelway_repair::serve::Store;
+use keelway_repair::serve::{Store, answer};
+use keelway_sequencer::Lacking;
 use keelway_stream::archive::Archive;
 use keelway_transfer::history::Listing;
-use keelway_types::Window;
+use keelway_types::{SlotSet, Window};
 use rig::{ROOMY_BYTES, TestNode, block, block_of};
 
 fn listed_for_peers(node: &TestNode) -> BTreeSet<(u64, Root)> {
@@ -47,4 +50,17 @@ fn peers_are_told_of_a_whole_block_whose_slot_was_abandoned() {
     assert!(own.proofs.contains_key(&5));
     assert_eq!(own.blocks, [(5, sets[3].root)].into());
     assert_eq!(listed_for_peers(&node), own.blocks);
+}
+
+#[test]
+fn a_block_that_was_logged_since_the_last_view_is_listed() {
+    let mut node = TestNode::new(ROOMY_BYTES);
+    node.send_blocks([4]);
+    let log = LocalLog::new(Archive::new(node.log()));
+    let lacking = Lacking::new(0..60, [4].into_iter().collect(), SlotSet::default());
+    log.complete(&mut View { lacking, ..View::default() });
+    node.send_blocks([5]);
+    let asked = std::slice::from_ref(&(0..60));
+    let page = Page::check(asked, answer(&Request::Blocks { slots: asked.into() }, &log)).unwrap();
+    assert_eq!(Vec::from_iter(page.blocks.iter().map(|it| it.0)), [4, 5]);
 }

@@ -352,8 +352,11 @@ impl Member {
         if let Request::TakeProof(proof) = &call.request {
             self.ingest(proof.fragments.clone(), at);
         }
-        let honest =
-            if self.is_ready() { answer(&call.request, &self.log) } else { Answer::CatchingUp };
+        let honest = if self.is_ready() {
+            self.log.answer_repair(&call.request)
+        } else {
+            Answer::CatchingUp
+        };
         let (conduct, slots) = (at.scenario.conduct[self.index], at.scenario.chain.slots.clone());
         if conduct == Conduct::Honest && matches!(call.request, Request::Holdings { .. }) {
             at.network.held_at_first_poll.entry(link).or_insert_with(|| {

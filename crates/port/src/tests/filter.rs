@@ -246,6 +246,13 @@ fn junk_that_the_kernel_counts_is_a_flood_by_its_rate_even_after_a_pause() {
 #[test]
 fn junk_that_a_reader_filters_shows_how_long_it_has_waited() {
     let mut rig = Rig::on("127.0.0.1:0", lone(1), false).unwrap();
+    // The kernel begins to stamp arrivals only a moment after the first socket has asked for that.
+    let mut is_stamped = || {
+        rig.send(&message(1, 5));
+        let sent = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap();
+        rig.receive(1)[0].received_unix <= sent
+    };
+    while !is_stamped() {}
     rig.port.tend(Duration::from_secs(1), Default::default);
     (0..200).for_each(|_| rig.send_batch(&vec![vec![0]; 60]));
     // They are a flood unless they have waited 10 ms, and a longer sleep only excuses more.

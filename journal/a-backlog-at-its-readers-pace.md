@@ -33,4 +33,4 @@ These are single bursts on a busy VM, in ms from the late set's packet.
 | **Each priced as the largest range, and two looks a millisecond** | 17.0, 15.4, 17.1 | 17.3, 15.7, 18.5 |
 
 The first cap left the consumer idle for a third of the time, since it let more go only when 40 events were left.
-The last range now waits only for the consumer, which took 28 MB in 15 ms. The aim of 10 ms needs one that reads 3 GB/s. The last two rows had a faster `tail` than the first two may have had, since that was worked on meanwhile.
+The last range now waits only for the consumer, which took 28 MB in 15 ms. On a quiet VM with AVX2, whole runs had a p99 of 35, 20 and 26 ms, and in the first of them the slowest ranges were still waiting for the ledger. We did not trace that. The aim of 10 ms needs one that reads 3 GB/s. The last two rows had a faster `tail` than the first two may have had, since that was worked on meanwhile.

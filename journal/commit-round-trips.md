@@ -58,21 +58,32 @@ The commit "Write each commit from the ledger's own thread, and give a new file'
 But a kill between those two calls leaves a witness without its commit. A start then calls that commit's sets torn, which a kill alone must never cause. `power_cuts.py` failed with it: after a kill, it damaged the last commit that had a head,
 and the start refused. We take it that a later witness had vouched for that commit; the folder was not kept. One `io_submit` for both has no such moment, and neither do writes in turn with the commit first.
 
-So a new file on a quick disk gets its two writes **in turn**, which costs a round trip. A reused file and a slow disk keep AIO. The zeros' own time says which kind of disk it is.
+## Both by AIO, or in turn
 
-These are single runs of full load on the busy VM, whose interrupts' core was shared. We have no run of the last row from a quiet one.
+That left two safe ways for a new file, and each loses somewhere.
+
+These are single runs of full load on the busy VM, whose interrupts' core was shared.
 
 | A young log's commit, µs | p50 | p99 |
 | --- | --- | --- |
 | Before | 352, 356, 385 | 3,955, 3,131, 3,419 |
 | Zeros, and only the witness by AIO | 261, 273, 237 | 588, 498, 547 |
-| **Zeros, and in turn** | 334, and 316 and 312 with late sets | 685, and 558 and 727 |
+| Zeros, and in turn | 334, and 316 and 312 with late sets | 685, and 558 and 727 |
 
-So writing in turn gives back most of what the zeros gained at the median, and keeps the gain in the tail.
+These are two rounds on the quiet VM, with a newer packet path. The host spoiled a third.
+
+| Delivery in ms | Full load: commit p50, µs | p50 | p99 | Round load: p99 | Peak load: p99 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 495, 478 | 1.20, 1.18 | 2.1, 2.4 | 5.5, 2.6 | |
+| Zeros, and both by AIO | 378, 378 | 1.01, 1.00 | 2.0, 1.8 | 2.4, 2.4 | 3.8, 3.3 |
+| Zeros, and in turn | 521, 451 | 1.27, 1.13 | 2.5, 1.9 | 2.4, 3.3 | 3.3, 3.2 |
+
+So in turn gives back all that the zeros gained, and is needed only beside a busy core. The node uses **AIO, and writes in turn for 10 s once four writes in a second have stalled.**
+That holds only for a new file on a quick disk, which the zeros' own time tells. This rule itself was not timed on the quiet VM.
 
 ## What stands in the way
 
-The aim is twice the floor, or 1.3 to 1.6 ms on the quiet VM. The best young log there had 1.85.
+The aim is twice the floor, or 1.3 to 1.6 ms on the quiet VM. The best young log there had 1.8.
 
 | Its mean and its slowest 1%, µs | read | recovered | waiting for the ledger | commit | to the API | held |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -81,5 +92,6 @@ The aim is twice the floor, or 1.3 to 1.6 ms on the quiet VM. The best young log
 
 - **A young log writes its inode in each sync.** Only zeros avoid that. This disk has no `FALLOC_FL_WRITE_ZEROES`.
 - **A set comes every 308 µs, and a step takes longer,** so a slow set waits for two commits. Overlapping them loses on a disk with one queue and no FUA. No other disk was at hand.
-- **The ledger waits for a core behind the node's own workers.** In 3 s of round load on the busy VM it did so for 360 ms, 207 of them behind the reader. We tried longer slices for the workers, and two cores that the reader keeps off, in turns within one run. Other programs' noise hid any difference.
+- **The ledger waits for a core behind the node's own workers.** In 3 s of round load on the busy VM it did so for 360 ms, 207 of them behind the reader. We tried longer slices for the workers, and two cores that the reader keeps off, in turns within one run. On the quiet VM, two cores for the ledger alone took the p99 from 2.0, 2.5 and 2.2 ms to 1.8, 2.0 and 2.0 at full load, and from 2.3, 3.4 and 2.8 to 2.3, 2.5 and 2.7 at round load. Longer slices gained as much at full load, and nothing at round load.
+  We built neither. Workers need every core in a flood, and a ledger with fixed cores can be [shut out](a-taken-core.md). This is the next thing to try.
 - **At the quiet round load** the ledger takes 0.2 cores for 570 commits a second. The kernel has 43% of that, writing to the consumer 15%, the sequencer 10% and taking the owner's reports 10%. No part stands out, and we guess that most of it is cold caches.

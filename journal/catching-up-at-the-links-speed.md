@@ -52,12 +52,22 @@ So nothing here helps a far node, and it may be a tenth slower. The bytes that c
 
 ## At full size
 
-Four members on an idle 32-core VM with AVX2, with logs in memory and no cap on the link. Each row is one run, from before the last change above, and before followers and the sequencer's backlog got quicker.
+Four members on an idle 32-core VM with AVX2, with logs in memory. Each row is one run, and the old build was not run beside them. At full load, the kernel held the link to 10 Gbit/s.
 
-| Fault | Cores each | Fetches at, MB/s | Ready, s | Current, s | The others' p99, ms |
-| --- | --- | --- | --- | --- | --- |
-| 30 s down at full load | 7 | 1,000 | 3.5 | 7.8 | 3.7 |
-| 10 s down at peak load | 7 | 500 | 4.7 | 10.9 | 22, and 23 before it came back |
-| 30 s down at full load, as the VM's first run | 4 | 100 to 230 | over 20 | | 4 to 19 |
+| Fault | Cores each | Fetches at, MB/s | Ready, s | Current, s | Target, s | Measured before, on four cores | The others' p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 30 s down at full load | 4 | 490 | 6.7 | 9.6 | 5 | 13.8 | 4.7 |
+| Wiped, with 3 GB | 4 | 510 | 6.6 | 7.0 | 5 | 8.2 | 5.3 |
+| Wiped, with 3 GB | 7 | 760 | 4.7 | 5.2 | 5 | | 3.1 |
+| 10 s down at peak load | 7 | 470 | 4.7 | 6.6 | 4 | 8.8, at four fifths of it | 21 |
 
-In the last row, sets waited for the log while the CPU was not full. That is the fault of fresh memory that [the earlier study](where-catching-up-takes-its-time.md#two-faults-of-the-rig) met.
+An earlier build, on seven cores and an uncapped link, fetched 1,000 MB/s after 30 s down and was ready in 3.5 s. It was current only after 7.8 s, since followers and the sequencer's backlog had yet to get quicker.
+
+On each of two new VMs the first run fetched only 100 to 230 MB/s, and was not current after 13 and 20 s. Sets waited for the log, and the ledger's thread was 91% busy in the one run that showed it.
+We take that for [the fault of fresh memory](where-catching-up-takes-its-time.md#two-faults-of-the-rig), since no later run had it. It was not profiled, and filling the memory by `fallocate` did not prevent it.
+
+No target is met. What stands in the way:
+
+- **Four AVX2 cores are full**, at 3.5. Checking and decrypting take about half of that.
+- **On seven cores it is the link.** The node takes in 1,020 MB/s of 1,250, which is its pace of 85% beside 260 MB/s of live traffic.
+- **A follower then reads for 2 to 3 s** what it has missed. Most fetched blocks also completed only in the last second, as their sets come out of order and wait in the sequencer's backlog.

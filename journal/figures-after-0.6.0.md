@@ -276,7 +276,7 @@ The senders reached 2.42 million packets a second in the floods, 900,000 in `4-c
 
 ### Of 0.6.0
 
-These figures are of 0.6.0, timed in turn with 0.5.0 on one idle 32-core AMD EPYC VM. [The journal](cost-of-the-fixes.md#at-b74d875) has each run.
+These figures are of 0.6.0, timed in turn with 0.5.0 on one idle 32-core AMD EPYC VM.
 
 | Case | Delivery p50 | p99 | Cores | p99 of 0.5.0 |
 | --- | --- | --- | --- | --- |

@@ -24,7 +24,7 @@ On an idle EPYC with AVX2, two runs with this and smaller signature tables took 
 
 ## What stands in the way
 
-With the owner's later changes, the quiet round load took 0.89 cores on the Xeon: 0.34 for the reader, 0.25 for one helper and 0.28 for the ledger. `bursts` took 0.50: 0.23, 0.22 and 0.04.
+With [the later changes to a set's cost](cost-of-a-set.md), the quiet round load took 0.89 cores on the Xeon: 0.34 for the reader, 0.25 for one helper and 0.28 for the ledger. `bursts` took 0.50: 0.23, 0.22 and 0.04.
 
 - The helper does nothing but check 50,000 forgeries a second, already in full vectors. Any of them could be a set of 1:1 or a second root. That alone is the whole target of `bursts`, and half that of the quiet round load.
 - The reader wakes 4,000 times a second, which is about a seventh of its time. A longer nap would add to each set's latency. Between bursts, the filter could wake it only once 24 packets wait; that was not built.

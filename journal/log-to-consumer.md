@@ -14,7 +14,7 @@
 | `bursts` through `tail`, p99 | 9.6–13.9 | 9.2–14.9 | 3 | |
 | `round-hostile` for 10 s, p99 of `Subscribe`; of `Follow` | 74 | 7.4–8.7; 4.5–5.5 | 6 | |
 
-There were two sessions. In three of the second's six runs the host took much of the CPU, and they are left out above. In those, the old build gave 230–300 MB/s to `Follow` and lost blocks in `round-hostile`. The new one gave 1,720 MB/s, 53 ms in `late-28mb`, and 115 ms in `round-hostile`, where its `Follow` run lost 138 blocks at the socket.
+There were two series of runs. In three of the second's six runs the host took much of the CPU, and they are left out above. In those, the old build gave 230–300 MB/s to `Follow` and lost blocks in `round-hostile`. The new one gave 1,720 MB/s, 53 ms in `late-28mb`, and 115 ms in `round-hostile`, where its `Follow` run lost 138 blocks at the socket.
 The last row's gain is mostly from the work on the packet path and the sequencer of the same days, since the time until a set was logged fell with it. The last three rows lack the newer commit path. With it, one run on Intel gave 42 ms in `late-28mb` against 32 before, and 12.0 in `bursts` against 14.5.
 On a member of three at full load, on Intel, `Follow` read 1,600 and 1,650 MB/s, and `Subscribe` 1,920 and 1,950.
 

@@ -34,7 +34,7 @@ Models saw these on later builds, up to ae3b22f.
 
 ## From the last runs on 4d727de
 
-- One of three runs of `churn:11` had a p99 of 56 ms. [The costs](cost-of-the-fixes.md#at-b74d875) have the runs.
+- One of three runs of `churn:11` had a p99 of 56 ms.
 - Only a spare holds a version of a block that no child names. Its member's History gives it, but a peer's does not, since a member asks its spares only about empty slots for peers (one run; left of bug 390).
 - `tail` got a `gap`, switched the fill on 6 s later, and never got that block, which a member kept (one run of two). The manual does not say whether earlier gaps are filled.
 

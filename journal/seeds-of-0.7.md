@@ -42,4 +42,4 @@ They still replaced only five complete blocks, and did not find [bug 3110](bugs/
 | 702 | A `late` had `maybe_had` | The check's. A fill had given a block of that slot, and a cursor can't tell which version |
 | 5709 | A slot ended at a start | The check's. It ended for its conflict |
 | 5045 | An early range did not come | The check's. Its set was torn |
-| 4194, 4959, 5445, 5677 | A `late` had `maybe_had`, though its consumer had no block of the slot | [Not settled](open-leads.md#from-the-seeds-that-tear-many-sets) |
+| 4194, 4959, 5445, 5677 | A `late` had `maybe_had`, though its consumer had no block of the slot | Not settled |

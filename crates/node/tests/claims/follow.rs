@@ -169,8 +169,8 @@ async fn another_version_and_older_ancestors_come_beside_a_liars_false_links() {
     }
 }
 
-/// Has a follower read a chain from before the log's start, twice. Returns the requests for sets of
-/// each call, by id and by indices.
+/// Has a follower read a chain from before the log's start, twice. Returns each call's requests for
+/// the sets below the newest ancestor, by id and by indices.
 async fn follow_old_chain(
     lie: impl Fn(&Request, Answer) -> Answer + Send + Sync + 'static,
 ) -> [[usize; 2]; 2] {
@@ -185,7 +185,7 @@ async fn follow_old_chain(
             }
             _ => serve(&blocks, request, 8),
         };
-        counts[0].fetch_add(matches!(request, Request::Chain { .. }).into(), Relaxed);
+        counts[0].fetch_add(matches!(request, Request::Chain { slot: ..699, .. }).into(), Relaxed);
         // A search that takes this long earns the walk below it a second, even on a busy machine.
         let is_first = matches!(request, Request::Chain { slot: 699, .. });
         (if is_first { ms(400) } else { NOW }, lie(request, answer))
@@ -211,9 +211,12 @@ async fn follow_old_chain(
 /// Bug 8104.
 #[tokio::test]
 async fn old_ancestors_are_fetched_ahead_and_kept_for_the_next_call() {
-    let [[by_id, ahead], [by_id_again, ahead_again]] = follow_old_chain(|_, answer| answer).await;
-    assert!(by_id < 50, "{by_id} by id, and {ahead} ahead");
-    assert!(by_id_again + ahead_again < 50, "{by_id_again} and {ahead_again} again");
+    // A stall of the machine or its disk rightly leaves blocks to the usual search. No luck spares a request.
+    let mut runs = Vec::<[[usize; 2]; 2]>::new();
+    while !matches!(runs.last(), Some([[0, _], [0, 0]])) {
+        assert!(runs.len() < 5, "{runs:?}");
+        runs.push(follow_old_chain(|_, answer| answer).await);
+    }
 }
 
 #[tokio::test]

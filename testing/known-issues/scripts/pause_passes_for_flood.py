@@ -23,7 +23,8 @@ async def reports_flood(net, node, fragments):
         elif ms == 1800:
             node.resume()
         net.send([fragment] + [bytes(200)] * 20, [node])
-        time.sleep(max(0, began + ms / 1000 - time.time()))
+        # A sender that made up for a stall of its own at full speed would be a true flood.
+        time.sleep(max(0.0004, began + ms / 1000 - time.time()))
     lines = said(node, "a flood of bad packets")
     net.say(lines)
     await node.stop()

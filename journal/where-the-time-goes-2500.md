@@ -31,7 +31,7 @@ Sixteen seats use sets of 2:2, since in 32:32 even blocks of 1 kB would be 205,0
 
 So a machine carries about 150 Mbit/s in time, and each member gets a tenth of that. A card of 10 Gbit/s would send the burst in 2.5 ms.
 
-## The table
+## The first table
 
 This is the code of "Let the batch of a late set come after the others in the script of bug 2512". Times are in ms from the submit of a block's last set. Each column is 10 s of one run.
 
@@ -114,7 +114,7 @@ The run with one proposer ended 12 s after its last slot, with 41,813 of 562,500
 America's 620 members were cut off, lost power 3 s later, and were started again after 21 s more. They had caught up after 5.4 s at the median, and 8.6 s at worst.
 The others' excess was 59; 180 while they did, and 67; 201 in the 15 s after. Blocks that America led in those first 3 s reached the others once it was back, 30 s late.
 
-## What is the product's
+### What is the product's
 
 | Finding | Measured |
 | --- | --- |
@@ -127,8 +127,69 @@ The others' excess was 59; 180 while they did, and 67; 201 in the 15 s after. Bl
 | `Produce` cuts every block into sets of 32:32 | A block of 1 kB would cost 80 times its bytes |
 | A restart of many members costs all the others | After 620 came back, each member sent about 5 MB in 25 s that was neither relay nor repair. The likely cause is the exchange of records, which sends a 64th of the book for each record that differs. It delayed no block, and was left |
 
+## The second table, with near relays
+
+This is the code of "Record the run of sixteen seats on real nodes". It has [near relays](near-relays.md), batches across seats, and cheaper commits and polls, so the runs don't give each change's own gain.
+The cluster had the same shape, on other machines. They were quicker: a bare burst took 13, 29 and 43 ms from the quickest, and 36, 59 and 84 from the median one. So the limit of the excess is 15 ms.
+
+| p50; p99, with the first table's in brackets | One proposer, 30 kB | One proposer, 120 kB | Sixteen seats, 1 kB each |
+| --- | --- | --- | --- |
+| Until a consumer holds a block | 81; 199 (114; 262) | 210; 1,550 (127; 543) | 175; 1,270 (192; 857) |
+| Its excess | **48; 120** (66; 227) | **162; 1,457** (85; 507) | **127; 1,228** (145; 826) |
+| Until 80% of the stake holds the round | 118; 189 (147; 280) | 244; 1,615 (177; 321) | 508; 6,525 (413; 873) |
+| The limit of that | 60; 127 | 60; 127 | 115; 125 |
+| IP bytes sent for each byte | 2.9 (2.9) | 3.2 (3.7) | 8.9 (8.6) |
+| Packets that the senders' links dropped, with the 2% | 9% (4%) | 14% (9%) | 9% |
+| A member's cores | 0.05 (0.06) | | 0.28 (0.36) |
+
+The next 10 s at 30 kB had an excess of 48; 254, and a quorum of 115; 330. Both runs passed, with all 437,500 and 12,000,000 blocks exact. They ended with 5 s of 240 kB, at an excess of 1,108; 5,676, and of 2.8 kB a seat, at 462; 4,756.
+
+| When 50%, 90% and the last had finished, for the median block | One proposer, 30 kB | Sixteen seats |
+| --- | --- | --- |
+| The leader's node has sent it | 4 | 8 |
+| A relay has its fragment | 7, 11, 28 | 86, 198, 233 |
+| A relay has sent it to all | 23, 43, 84 | 115, 249, 296 |
+| A member's kernel has k fragments | 58, 138, 175 | 137, 208, 681 |
+| The member has recovered the block | 59, 139, 180 | 140, 212, 794 |
+| It is durable | 70, 145, 237 | 157, 262, 1,093 |
+| The consumer holds it | **71, 146, 240** | **162, 283, 1,196** |
+| The direct delay | 1, 112, 112 | 1, 112, 112 |
+
+| Mean time of a delivery: the quickest 90%; the slowest 1% | One proposer, 30 kB | Sixteen seats |
+| --- | --- | --- |
+| Direct delay | 40; 34 | 40; 46 |
+| Detour by way of the relays | 0.7; 0.7 | 0.8; 1.2 |
+| The leader's node | 4.2; 4.9 | 19; 134 |
+| First hop | 2.3; 3.3 | 27; 37 |
+| The relay's queue and its send calls | 8.0; 8.2 | 14; 34 |
+| Second hop, with loss and repair | 22; 60 | 47; 2,804 |
+| Check and recovery | 0.7; 5.5 | 2.9; 18 |
+| The ledger, write and sync | 6.6; 63 | 22; 143 |
+| Hand-over to the consumer | 0.6; 3.7 | 6.3; 111 |
+| In all | 85; 183 | 180; 3,328 |
+
+| The median machine's eight cores | One proposer, 30 kB | Sixteen seats |
+| --- | --- | --- |
+| Members, computing; sending | 6%; 0.4% | 33%; 2% |
+| The tunnels; the kernel's threads; the checker | 6%; 2%; 1% | 17%; 8%; 3% |
+| Stolen | 10% | 18% |
+| Idle while a write is under way; otherwise idle | 1%; 76% | 5%; 18% |
+| A member's wait for a core, over its time on one | 0.3 | 3.3 |
+
+**While the links have room, the detour is gone.** It and the first hop fell from 13 ms to 3, and in the slowest 1% from 94 to 4. The 9 ms less in the second hop may be only the quicker machines.
+The last are now members of slow machines, half of them for the second hop and half for the sync. No bytes were saved, since each leader here has one slot: it sent 61 to 64 positions, and 12 of them twice on average.
+
+**On full links it is worse than before,** which is [bug 10140](bugs/10140-near-relays-share-the-leaders-link.md). The members on the leader's own machine answer its probes soonest, so they relay for it, and fill the link that its first hop needs.
+With sixteen seats, two blocks had half of the slowest 1%. Only one relay got its fragment of each, and it was on the leader's machine, so everyone had to repair.
+
+### What stands in the way
+
+At 30 kB the typical excess is 48 ms, which is three times the limit. Of that, 33 are a relay's 2,499 sends and their way through the tunnels, where bare datagrams take 36. Another 6 are the sync. Only about 9 are the nodes' other work, and the leader has 4 of them.
+So these machines can't show more. That needs a link for each member, or fewer sends for each relay.
+
 ## Wrong guesses
 
+- **That the second table's slow blocks hit the small stakes,** which are last in a burst that a link cuts short. At 120 kB, 29% of the largest 700 members' deliveries had an excess over 300 ms, and 33% of the smallest 1,500's.
 - **That the machines would carry 240 kB.** Six of them carried 480 kB, at 54,000 packets a second. There a tunnel put eleven datagrams for one peer into each of its own packets. Among 250, it gets one or two.
 - **That the quickest round trips of a run's first and last thirds would give a clock's drift.** On full links no late round trip was quick, and two clocks came out a second wrong. The rig now fits a line to the quickest fifth.
 
@@ -143,3 +204,5 @@ Together they passed with six members on one machine, and have not been tried ac
 - **The model's figures for the same run.** Its `--sites` are of equal size.
 
 A third of such a machine's link is about 6,000 packets a second, or 150 kB in a round of 50 ms, in sets of 4:4 without lanes. Sixteen seats in sets of 32:32 are at least 20,480, which is all that it carries.
+
+The trial and the two clusters took 527 core-hours. Starting 250 machines takes 165 s, which was a third of that.

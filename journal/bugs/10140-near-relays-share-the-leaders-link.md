@@ -1,0 +1,25 @@
+# 10140: near relays that share the leader's link fill it
+
+Status: open
+
+**Trigger.** In a cluster of over 64 members, several are behind one link that is slower than their listed uploads together, and one of them leads while that link is busy.
+
+**How it shows.** Among 2,500 members with ten on each machine, 16 of 50 blocks of 120 kB had a median excess over 300 ms, and up to 1.4 s. Before near relays, none had.
+With sixteen seats, 2 of 400 blocks took over 4 s to reach half of the members. No block was lost. [The journal](../where-the-time-goes-2500.md#the-second-table-with-near-relays) has the runs.
+
+**Cause.** A leader takes relays that answer its probes within 8 ms. Those behind its own link always do, and the slower that link is, the fewer others do. Each of their fragments is 2,499 sends over the link that the first hop needs.
+That reading rests on these figures, since the rings themselves were not recorded:
+
+| Blocks of 120 kB | Relays of the last set on the leader's machine | Packets a second that its link dropped, at the median |
+| --- | --- | --- |
+| Before near relays | 1.3 | 1,600 |
+| With them, the quick blocks | 2.9 | 11,000 |
+| With them, the slow blocks | 5.1 | 53,000 |
+
+The leaders of the slow blocks also had more of their time stolen: 41% against 13. Every member listed the default upload of 10 Gbit/s, and its machine carried about 150 Mbit/s. Listing the true upload was not tried.
+
+**Ideas.** Name no near relay at the leader's own IP address. Steer only while the rings hold enough members to spread a set.
+
+```sh
+bench/fleet/machine.py run ... -- --start-over 8 --seconds 10 --slot-ms 200 --block-bytes 120kB --noise 0.001 --lies
+```

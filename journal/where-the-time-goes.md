@@ -34,3 +34,27 @@ The main job on one node: from the packet that makes a set recoverable until a c
 The disk is never idle: 1,550 commits a second take 535 µs each. A commit takes 2.4 times the limit's sync, and since only one runs at a time, a set pays for about 1.7 of them. So the commit comes first, and then the size of the workers' batches, which at round load cost 15 times the limit.
 
 **Why the last were last.** A set of the slowest 1% came just after a slow sync had begun. Its wait for the previous commit grows by 0.5 to 1.1 ms, which is more than any other phase. The limit's own p99.9 varies threefold from run to run for the same reason, so part of that tail is the virtual disk's.
+
+## After the work on cost (e415462a)
+
+The same method, in turn with f078e601, whose p99s were then 2,017 to 2,202, 2,693 to 3,316 and 4,038 to 6,895. The changes are in [the commit](commit-round-trips.md), [the cost of a set](cost-of-a-set.md), [slow sets](gathering-slow-sets.md) and [the way to a consumer](log-to-consumer.md).
+
+| Phase | Limit | Full load | Peak load | Round load |
+| --- | --- | --- | --- | --- |
+| until a worker has read it | 22 / 33 | 141 / 296 | 148 / 340 | 152 / 301 |
+| until it is recovered | 31 / 36 | 99 / 203 | 174 / 382 | 184 / 405 |
+| until its commit begins | 50 / 206 | 288 / 1,060 | 349 / 1,908 | 448 / 1,884 |
+| until it is durable | 242 / 373 | 408 / 783 | 450 / 1,121 | 522 / 1,194 |
+| until the API has it | 0 / 2 | 21 / 144 | 91 / 703 | 110 / 333 |
+| until the consumer holds it | 64 / 137 | 103 / 157 | 117 / 140 | 131 / 196 |
+| **In all** | 409 / 789 | 1,061 / 2,644 | 1,331 / 4,594 | 1,547 / 4,313 |
+| p50 | 391 | 1,029 | 1,264 | 1,483 |
+| p99, in the three runs | 503 to 690 | 1,876 to 1,909 | 2,362 to 3,081 | 2,809 to 3,102 |
+| p99.9, in the three runs | 646 to 1,214 | 2,997 to 5,391 | 5,235 to 7,638 | 5,307 to 6,531 |
+| Cores: workers + ledger + API and pool | 0.8 | 0.88 + 0.45 + 0.02 | 1.20 + 0.41 + 0.13 | 1.25 + 0.43 + 0.12 |
+
+The workers' batches are no longer a large part, and round load has gained most. The p99 is now three times the limit at full load, and five times at the others. The p99.9 has not moved.
+
+**What stands in the way.** The commit and the wait for the one before are still 60 to 66% of a mean set's time, and about 70% of the slowest's.
+These logs are young, so each sync also writes the file's inode, which the limit's does not. Two commits at a time lost again on this disk, which has one queue and flushes one at a time.
+Another 120 µs is the reader's nap, which we pay on purpose, since a wake-up costs as much as a set.

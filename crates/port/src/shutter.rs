@@ -5,7 +5,7 @@
 //!
 //! A node without peers can't repair a slot, so its queue goes by the slots that are sending:
 //!
-//! - After an overload, it shuts long before it would overflow again, and still lets those slots in.
+//! - After an overload, it shuts long before it would overflow again, and still lets those slots in. Not so in a flood.
 //! - When a flood fills the sockets, it is first *narrowed*: it drops only the slots before those.
 
 use std::ops::RangeInclusive;
@@ -162,7 +162,8 @@ impl Shutter {
         if is_overloaded && (self.is_lone || !is_flooded) {
             // The overflow has spoiled the slots that are sending.
             (self.state, self.admitted) = (State::Shut { since: now }, NONE);
-        } else if was_overloaded && with_ring > EARLY {
+        } else if was_overloaded && with_ring > EARLY && !is_flooded {
+            // Each such shut renews the overload, so a forger's small pulses could keep it up for ever.
             (self.state, self.admitted) = (State::Shut { since: now }, sending.unwrap_or(NONE));
         } else if let Some(sending) = sending.filter(|_| is_flooded) {
             let is_filling =

@@ -300,16 +300,23 @@ fn slots_that_the_shut_port_let_in_are_not_given_up_and_no_forger_names_them() {
     rig.now.unix = Duration::from_secs(1);
     rig.pipeline.shared.note_reopening(rig.now.unix, 10);
     rig.feed(&altered(&forged[0], 1), Load::Busy);
-    assert_eq!(rig.pipeline.shared.sending_slots(), None);
+    assert_eq!(rig.pipeline.shared.sending_slots(14), None);
     spared.iter().for_each(|set| rig.feed(set.parity(), Load::Busy));
     rig.assert_delivered(&spared);
 
     let sending = [(12, 100), (13, 400), (14, 500), (10, 0)].map(|(slot, after_ms)| {
         rig.now.unix += Duration::from_millis(after_ms);
         rig.feed(block(slot, &[EVEN; 2])[0].parity(), Load::Busy);
-        rig.pipeline.shared.sending_slots()
+        rig.pipeline.shared.sending_slots(14)
     });
     assert_eq!(sending, [9..=12, 9..=13, 13..=14, 10..=14].map(Some));
+}
+
+#[test]
+fn a_leader_who_sends_early_while_the_chain_is_quiet_shuts_out_no_slot_from_the_tip_on() {
+    let mut rig = Rig::new();
+    rig.feed(block(14, &[EVEN; 2])[0].parity(), Load::Busy);
+    assert_eq!(rig.pipeline.shared.sending_slots(10), Some(10..=14));
 }
 
 /// The node was paused for 0.6 s at 50,000 forgeries a second, and reads the newest batch first.

@@ -119,7 +119,19 @@ fn a_narrow_queue_that_keeps_overflowing_is_shut() {
     let queue = &mut Watched::new(true).flooded();
     assert_eq!(queue.run(9, 0.9, 5000), 1);
     assert_eq!([queue.empty_after(100), queue.look(0.0, 0)], [ALL, RECENT]);
-    assert_eq!(queue.look(0.25, 0), SENDING);
+    assert_eq!([(0.25, 0), (0.9, 5000)].map(|(it, drops)| queue.look(it, drops)), [RECENT, NONE]);
+}
+
+#[test]
+fn a_forgers_pulses_that_fit_the_buffers_do_not_prolong_an_overload() {
+    let queue = &mut Watched::new(true).flooded();
+    assert_eq!(queue.run(9, 0.9, 5000), 1);
+    for _ in 0..10 {
+        queue.empty_after(300);
+        assert_eq!(queue.run(5, 0.5, 0), 0);
+    }
+    assert_eq!(queue.empty_after(300), ALL);
+    assert!(!queue.shutter.is_in_use(queue.now));
 }
 
 impl Rig {

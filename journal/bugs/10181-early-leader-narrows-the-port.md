@@ -1,0 +1,15 @@
+# 10181: a leader who sends early has a lone node's kernel drop the slots before its own
+
+Status: fixed
+
+Found by a model that tested the kernel's dropping of slots. No release has it.
+
+**Trigger.** No honest leader sends for 0.8 s, as in a liar's own turn. The liar meanwhile sends sets of a later slot of its own, and a flood narrows the queue as the next honest slot begins.
+
+**How it shows.** On one core, with pulses of 96,000 packets, 3 of 3 such slots were lost. The same pulses cost none without the liar.
+
+**Cause.** The liar's slot was the only one that counted as sending, and a narrow queue drops all before those. The honest slot could then open no set, and so did not count either.
+
+**Fix.** The sending slots begin no later than the tip. A node whose tip is ahead of the chain still lacks that guard for the slots between the two.
+
+**Test.** `a_leader_who_sends_early_while_the_chain_is_quiet_shuts_out_no_slot_from_the_tip_on`, and `pulses_shut_out_slots.py case=early`.

@@ -231,6 +231,32 @@ async fn each_bad_call_is_refused_with_its_cause_and_harms_no_other() {
 }
 
 #[tokio::test]
+async fn the_sets_before_a_bad_signature_go_out_and_the_same_call_finishes_the_block() {
+    let rig = Rig::new(1);
+    let node = start(&rig).await;
+    let cases = [(0, 64), (0, 63), (5, 64), (5, 63), (17, 64), (27, 64), (29, 63)];
+    for (slot, (bad, length)) in (TIP - 20..).zip(cases) {
+        let (block, mut call) = (rig.block(slot, 30), Call::begin(&rig, slot).await);
+        call.send(data(&block.bytes, true));
+        let mut request = signing(&rig.leader, &call.roots().await);
+        request.signatures[bad] = vec![1; length].into();
+        call.send(request);
+        assert!(call.finish(&rig.leader).await.1.unwrap_err().starts_with("invalid: a signature"));
+        let end = 32 * bad as u32;
+        if end > 0 {
+            events_until(
+                &node,
+                |it| matches!(it, Kind::Range(it) if (it.slot, it.end) == (slot, end)),
+            )
+            .await;
+        }
+        let again = Call::begin(&rig, slot).await;
+        again.send(data(&block.bytes, true));
+        assert_eq!(again.finish(&rig.leader).await.1.unwrap(), block.id()[..]);
+    }
+}
+
+#[tokio::test]
 async fn a_call_ends_if_its_host_does_not_sign_or_its_slot_leaves_the_window() {
     let rig = Rig::new(1);
     let node = start(&rig).await;

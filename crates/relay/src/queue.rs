@@ -294,6 +294,7 @@ mod tests {
 
     use keelway_fragment::SetKey;
     use keelway_peers::{Peer, PeerList};
+    use keelway_types::SlotLength;
 
     use super::*;
 
@@ -329,6 +330,23 @@ mod tests {
         assert_eq!(sent_after(&[34], 10 * wait), 4);
         assert_eq!(sent_after(&[36, 37, 38, 39], 11 * wait), 0);
         assert_eq!(sent_after(&[40], 12 * wait), 5);
+    }
+
+    #[test]
+    fn a_leader_gains_no_share_of_the_upload_by_filling_many_slots_at_once() {
+        let peer = |n: u8| Peer::new(PublicKey([n; 32]), ([127, 0, 0, n], 1).into(), 1);
+        let list = Arc::new(PeerList::new((1..=100).map(peer).collect()).unwrap());
+        let routes = Routes::new(Some((list, PublicKey([1; 32]))), vec![])
+            .with_timing(SlotLength::SHORTEST.with_seats(2).unwrap().into());
+        let mut queue = RelayQueue::shared_by(|slot| Some(PublicKey([slot as u8 % 2; 32])));
+        for slot in [0, 2, 4, 6, 8, 10, 1] {
+            let of_slot = |it: Relayed| Relayed { key: SetKey { slot, ..it.key }, ..it };
+            let fragments = (0..200).map(|set| (Duty::Tree, of_slot(fragment(&set))));
+            queue.push(fragments.collect(), &routes, |_| false, Duration::ZERO);
+        }
+        let (round, _) = queue.take(&routes, 1, batching_wait(100));
+        let of_odd_seat = round.iter().filter(|it| it.1.key.slot == 1).count();
+        assert!(3 * of_odd_seat > round.len(), "{of_odd_seat} of {}", round.len());
     }
 
     #[test]

@@ -287,3 +287,61 @@ impl<T> Reserve<T> {
         short
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    fn key(set: u32) -> SetKey {
+        SetKey { slot: 7, index: 32 * set }
+    }
+
+    /// Offers a 32:32 set, each position to the relay of its number, and returns how many are held.
+    fn send(reserve: &mut Reserve<u8>, set: u32, counts: bool, now: Duration) -> usize {
+        let is_held = |&position: &u8| {
+            let is_held = position >= 32 && reserve.can_hold(key(set), position, now);
+            if is_held {
+                reserve.hold(key(set), position);
+            } else {
+                reserve.on_sent(key(set), position, position < 32, now);
+                reserve.on_near((key(set), position), position.into(), counts, now + MS);
+            }
+            is_held
+        };
+        (0..64).filter(is_held).count()
+    }
+
+    /// One that has judged a set, of which so many positions came back.
+    fn after_a_set(counts: bool, back: u8) -> Reserve<u8> {
+        let mut reserve = Reserve::default();
+        send(&mut reserve, 0, counts, Duration::ZERO);
+        (0..back).for_each(|position| reserve.on_echo(key(0), position, MS));
+        reserve.take_short(100 * MS);
+        reserve
+    }
+
+    #[test]
+    fn what_is_held_is_bounded() {
+        let mut reserve = after_a_set(true, 64);
+        let held = (1..1000).map(|set| send(&mut reserve, set, true, 100 * MS));
+        assert_eq!(held.sum::<usize>(), MOST_HELD);
+    }
+
+    #[test]
+    fn untried_relays_are_trusted_only_while_they_lose_little() {
+        assert_eq!([60, 40].map(|back| after_a_set(false, back).trusts_untried()), [true, false]);
+    }
+
+    #[test]
+    fn a_relay_gets_only_a_small_part_of_a_set() {
+        let mut reserve = Reserve::<u8>::default();
+        let is_taken = |&position: &u8| {
+            let is_admitted = reserve.admits(key(0), 1);
+            reserve.on_sent(key(0), position, position < 32, MS);
+            is_admitted.then(|| reserve.on_near((key(0), position), 1, true, MS)).is_some()
+        };
+        assert_eq!((0..46).filter(is_taken).count(), 4);
+    }
+}

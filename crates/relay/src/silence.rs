@@ -376,6 +376,18 @@ mod tests {
     }
 
     #[test]
+    fn a_relay_is_proven_only_while_the_witnesses_had_its_last_fragment() {
+        let (mut silence, (key, position, _)) = (with_a_silent_relay(), fragment(50, 1));
+        assert!(!silence.is_proven(&RELAYS[1], 60 * MS), "an echo proves nothing");
+        for doubt in [Verdict::Doubted, Verdict::Hidden, Verdict::Unwitnessed] {
+            for verdict in [Verdict::Seen, doubt] {
+                silence.on_verdict(key, position, verdict, 60 * MS);
+                assert_eq!(silence.is_proven(&RELAYS[1], 60 * MS), verdict == Verdict::Seen);
+            }
+        }
+    }
+
+    #[test]
     fn silence_outlasts_the_sets_but_not_a_long_pause() {
         let mut silence = with_a_silent_relay();
         silence.expire(2000 * MS);

@@ -469,8 +469,10 @@ impl<T: Own> Leading<T> {
         }
         for (first, fragment) in self.echoes.take_repeats(now) {
             let (key, position) = fragment.place();
-            // The reserve makes up for what near relays lose.
-            if self.reserve.went_only_near(key, position) {
+            // The reserve makes up for what near relays lose, and a relay drops a fragment that it has.
+            if self.reserve.went_only_near(key, position)
+                || self.silence.is_doubled_and_back(key, position)
+            {
                 continue;
             }
             let Some(hop) = self.first_hop(&fragment, turn, now) else { continue };

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use keelway_fragment::SetKey;
+use keelway_fragment::{Positions, SetKey};
 use keelway_signature::PublicKey;
 
 use crate::hearing::Verdict;
@@ -92,6 +92,8 @@ struct Watched {
     tag: u64,
     sent_at: Duration,
     positions: Vec<Expected>,
+    /// Those that have also gone to an understudy.
+    doubled: Positions,
 }
 
 /// What a leader knows of its relays' echoes. A relay is heard until it is found silent.
@@ -133,7 +135,7 @@ impl Silence {
         }
         let set = self.sets.entry(key).or_insert_with(|| {
             self.order.push_back(key);
-            Watched { tag, sent_at: now, positions: Vec::new() }
+            Watched { tag, sent_at: now, positions: Vec::new(), doubled: Positions::default() }
         });
         let (position, due_ms) = (usize::from(position), (due - set.sent_at).as_millis());
         set.positions.resize(set.positions.len().max(position + 1), UNEXPECTED);
@@ -172,6 +174,14 @@ impl Silence {
         if let Some(expected) = self.expected(key, position) {
             expected.from[1] = NOBODY;
         }
+        self.sets.entry(key).and_modify(|set| _ = set.doubled.insert(position));
+    }
+
+    /// Whether a fragment has an understudy, and an echo shows that the leader's link did not drop it.
+    pub fn is_doubled_and_back(&self, key: SetKey, position: u8) -> bool {
+        let set = self.sets.get(&key).filter(|set| set.doubled.contains(position));
+        let expected = set.and_then(|set| set.positions.get(usize::from(position)));
+        expected.is_some_and(|it| it.from[0] == NOBODY)
     }
 
     fn expected(&mut self, key: SetKey, position: u8) -> Option<&mut Expected> {

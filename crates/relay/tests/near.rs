@@ -240,3 +240,32 @@ fn each_seat_has_its_own_next_leader_and_its_own_witnesses() {
         assert_eq!(leading.direct(&[(hop, &fragment)], &mut turn, MS).unwrap().0, next);
     }
 }
+
+/// Bug 10120. Lying witnesses make every set look lost, and such repeats took the upload from the next leader.
+#[test]
+fn a_fragment_that_has_an_understudy_is_repeated_only_if_it_has_not_come_back() {
+    let ((_, routes), schedule) = (cluster(32, 0), |_| Some(identity(0)));
+    let (mut leading, mut turn) = (Leading::default(), Turn::new(&routes, &schedule));
+    let summonses = leading.summon(0, &mut turn, &mut StdRng::seed_from_u64(1), MS);
+    // Each set with when it leaves, and how many of its positions come back and reach the witnesses.
+    // The first has every relay accused, and the last shows how long a set takes.
+    for (index, ms, back, seen) in
+        [(0, 1, 64, 1), (32, 400, 64, 0), (64, 400, 0, 0), (96, 400, 64, 64)]
+    {
+        let (key, now) = (SetKey { slot: 0, index }, ms * MS);
+        leading.overdue(&mut turn, now);
+        let fragments = Vec::from_iter((0..64).map(|position| Fragment(key, position)));
+        let send = |it| Some((leading.send(it, &mut turn, now)?, it));
+        let routed = Vec::from_iter(fragments.iter().filter_map(send));
+        assert_eq!(leading.understudies(&routed, &turn, now).is_empty(), index == 0);
+        (0..back).for_each(|position| leading.on_echo(key, position, 0, now));
+        for (_, summons) in &summonses {
+            let mut witness = Witness::default();
+            witness.on_summons(summons, now);
+            (0..seen).for_each(|position| _ = witness.on_fragment(key, position));
+            witness.take_reports().iter().for_each(|it| leading.on_report(it, now));
+        }
+    }
+    let repeated = leading.overdue(&mut turn, 420 * MS).into_iter().map(|it| it.1.0.index);
+    assert_eq!(BTreeSet::from_iter(repeated), BTreeSet::from([64]));
+}

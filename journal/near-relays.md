@@ -92,6 +92,27 @@ Before sends had a cost, the model gave the tree 12; 30 and 13; 92 on these seed
 
 With 10% loss on every hop, no block was lost, and the excess was 8.6; 44. Where one node in twenty loses 10% in runs of two, none was lost either, and about 4% of those nodes' blocks needed repair.
 
+## Repeats beside lying witnesses
+
+Where a third of the stake sends only to the leader, the next leader's excess had risen from 5 ms to 36 or more. In every such slot the leader's upload was over 5 ms behind, so it left out the next leader's copy.
+Three liars among nine witnesses make every set look lost. Once one set did come back, the leader repeated all that it had kept, to relays that had it already. Near relays keep sets whole, which made those bursts larger.
+
+| Seeds 1 and 2, without repair | Excess: p50; p90 | Next leader at p99 | Blocks that need repair, of 76,000 |
+| --- | --- | --- | --- |
+| Tree and lanes | 31; 97 and 29; 248 | 5 and 6 | 3,395 and 6,347 |
+| Near relays | 35; 145 and 40; 212 | 64 and 113 | 3,726 and 6,276 |
+| A position that only a third of the witnesses lack releases no parity | 35; 110 and 36; 261 | 5 and 83 | 3,549 and 6,615 |
+| It also counts as back | 37; 102 and 39; 149 | 76 and 86 | 2,141 and 3,455 |
+| The reserve leaves a position that has an understudy to the repeats | 35; 123 and 33; 167 | 5 and 82 | 3,422 and 5,354 |
+| **Such a position is not repeated** | 32; 106 and 30; 127 | 5 and 5 | 3,208 and 5,120 |
+| That, with the fourth row | 33; 98 and 28; 120 | 5 and 5 | 1,776 and 2,990 |
+| That, with the fifth row | 30; 99 and 30; 123 | 5 and 5 | 1,865 and 3,292 |
+
+The rule that was kept also asks for an echo, so that a burst which the leader's link drops is still repeated. With repair it gave 32; 385, 30; 710 and 27; 150 at p50; p99 on three seeds, and 5 ms for the next leader.
+Round load did not change: 8.2; 16.7 at a cost of 2.05 in the calm, and 14; 27 at 2.31 beside hostile seats. The last two rows may gain more, but each count hangs on two to four slots. The other variants were not committed.
+
+Wrong guess: that near relays had raised the p99 from 143 to 505 ms. One slot is 2% of a run, so the p99 follows the witnesses' draw, and the same seed later gave the tree 565 and near relays 471.
+
 ## Real nodes
 
 [Relay](../docs/internals/relay.md#the-model-against-real-nodes) has the runs beside the model. They were made before witnesses had to prove a relay. The cost agrees within 3%, medians within 5 ms, and p99s within 7 ms, but for 19 ms with withholders.
@@ -115,4 +136,6 @@ None lost a block.
   That is why its p99 is no better than the tree's: 30 ms with a leader in Europe, 101 in America and 231 in Asia.
 - **Half of the median is the relay's own round:** 2 ms of gathering, and 2.4 ms for 2,500 sends on four cores.
 - **Small sets and small blocks.** A set holds nothing back below k + 6 positions, and a block of 1 kB in a 32:32 set still costs 46 datagrams.
-- Bugs [10120](bugs/10120-relays-that-hide-from-a-far-leader.md) and [10121](bugs/10121-heavy-loss-accuses-honest-relays.md).
+- **A leader that dies while it holds parity.** On 75 real nodes, it was stopped 10 ms after its submit, just as a fifth of all packets began to be lost, or a third of the relays to withhold.
+  All 16 blocks whose next leader had got its copy came within 270 ms. The two whose next leader was down too were lost. With a steady loss of a fifth, none of nine was.
+- Bugs [10120](bugs/10120-relays-that-hide-from-a-far-leader.md), [10121](bugs/10121-heavy-loss-accuses-honest-relays.md) and [10230](bugs/10230-a-lossy-member-falls-behind.md).

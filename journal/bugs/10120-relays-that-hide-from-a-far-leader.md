@@ -2,14 +2,15 @@
 
 Status: open
 
-**Trigger.** One proposer is at full load in a cluster of over 64 members, and a third of the stake sends fragments to the leader alone. The leader is far from most witnesses.
+**Trigger.** One proposer is at full load in a cluster of over 64 members. A third of the stake sends fragments to the leader alone, and lies as witnesses. The leader is far from most witnesses.
 
-**How it shows.** Some sets reach too few members, and come by repair. In the model the excess was 35; 505 ms at p50; p99, against 29; 143 with the tree and lanes on the same seed.
-On two more seeds about as many blocks needed repair either way, and the median was 8 and 22 ms higher. A few of 76,000 blocks took over 4 s, as they did before.
-The next leader's excess was 36 to 85 ms at p99, against 5 or 6.
+**How it shows.** A few sets reach too few members, and come by repair. In the model the excess is 150 to 710 ms at p99 on three seeds, and up to 3 of 76,000 blocks take over 4 s. The tree and lanes gave 565 ms where near relays give 385.
 
-**Cause.** Not traced. A far leader's witnesses take 100 to 250 ms to judge its first sets, and until then it can't tell these relays from honest ones.
-They can hold much more of its near relays than of the tree's. Giving untried relays only trials did not help.
+**Cause.** Over half of all slots have three or more liars among their nine witnesses, and every set then looks lost. The leader reroutes only about 4,096 fragments of a slot, and has spent those on the first 205 sets.
+A later set that liars do hide is left to repair, until the witnesses' verdicts have given its relays understudies. For a far leader that takes most of its first slot.
+
+Counting a position as back once most witnesses have it halved the blocks that need repair. But five liars could then cover for a relay, where it takes seven now.
+[The journal](../near-relays.md#repeats-beside-lying-witnesses) has the trials, and the part that is fixed.
 
 ```sh
 keelway-model third-echoes --validators FILE --round-trips FILE    # and with --tree-only

@@ -36,7 +36,7 @@ So it takes both few workers and a small ring.
 | The kernel drops the first packet of each signature, or repeats by header | Not built. The first loses blocks without parity, and the second lets a forger's early copy hide the real fragment |
 | **One range of slots** | Two words for the eBPF filter, and 17 steps of classic BPF |
 
-A leader who sends far from the others stretches the range. The queue then acts as it did before, so the slots that are given up stay a set.
+A leader who sends an old slot stretches the range, and the queue then acts as it did before. One who sends early [could shrink it](bugs/10181-early-leader-narrows-the-port.md), so it begins no later than the tip.
 
 ## Figures
 
@@ -58,10 +58,29 @@ Narrowing gives nearly all of the gain, since the first, second, third and fifth
 
 After an overload, a shut queue had been read within 25 to 440 ms in the runs that were traced.
 
+## Two ways to shut that were taken out
+
+The figures above are of a lone queue that also shut in a flood. For a second after an overload it shut *early* too, at a fifth of its room, and let the sending slots in. The last commit with both is
+"Let neither a forger's pulses nor an early leader shut honest slots out of a lone node (10180, 10181)". A model that tested them found that each helps a forger:
+
+- **Shutting early** renewed itself, so pulses that fit the buffers [cost nearly every block](bugs/10180-pulses-prolong-an-overload.md).
+- **Shutting in a flood** loses whole each slot that begins meanwhile, where parity covers a mild overflow. A flood that names a slot ahead of the tip passes a narrow queue. With light blocks on one core, it cost 1 and 6 of 12 blocks, against 0 and 1 before any of this work. In heavier overloads, both lost 11 or 12.
+
+These runs took turns on the busy Xeon. The senders fell behind in each, so they compare only with each other.
+
+| Blocks that came | With both | Without |
+| --- | --- | --- |
+| Peak flood at 256 MiB, of 15 | 13, 11 | 15, 15 |
+| Peak flood on two cores, of 15 | 3, 3 | 6, 3 |
+| Peak load on one core, of 15 | 0, 0 | 0, 0 |
+| Round load on one core, of 960 | 89, 102 | 55, 74 |
+
+So only small blocks far past the CPU gained by them. The first two wrong guesses below are about those rules.
+
 ## Wrong guesses
 
-- **That the slots under way are always worth sparing.** After an overflow they have already lost packets, and letting them in kept the queue shut for 260 ms in place of 60. Only an early shut spares them now.
-- **That half-full sockets with drops are overflowing.** A narrow queue always has drops, so it was shut at 55%, which cost a block. It now takes three quarters.
+- **That the slots under way are always worth sparing.** After an overflow they have already lost packets, and letting them in kept the queue shut for 260 ms in place of 60.
+- **That half-full sockets with drops are overflowing.** A narrow queue always has drops, so it was shut at 55%, which cost a block. Three quarters worked.
 - **That the first good run had fixed 9803.** It kept 10 of 10, and the next kept 4.
 
 "Try copying parked packets out of a small ring" leaves the whole ring for stalls. It kept 9 and 10 blocks at 256 MiB against 6 and 9, and the same 4 of 5 with one worker. It was taken out, since it takes 10 MB beside the sockets' pool, which the plan counts only once.

@@ -10,7 +10,6 @@ Found by a model that tested the kernel's dropping of slots. No release has it.
 
 **Cause.** For a second after it has opened, a queue shuts at a fifth of its room, and each such shut began that second anew. The slot that began meanwhile lost its start, and was given up.
 
-**Fix.** A queue does not shut early in a flood. It is only narrowed then, until it really overflows.
-`flood_outruns_node.py case=memory` kept 12 and 12 of 15 blocks before, and 15 and 13 after. The machine was busy and the senders fell behind in all four runs, so those show little.
+**Fix.** Queues no longer shut early, nor in a flood. See [past the CPU](../past-the-cpu.md#two-ways-to-shut-that-were-taken-out).
 
-**Test.** `a_forgers_pulses_that_fit_the_buffers_do_not_prolong_an_overload`, and `pulses_shut_out_slots.py`.
+**Test.** `a_lone_queue_is_shut_until_it_is_read_or_the_load_ends_and_then_only_by_another_overflow`, `no_queue_is_shut_during_a_flood_and_none_is_narrow_after_it`, and `pulses_shut_out_slots.py`.

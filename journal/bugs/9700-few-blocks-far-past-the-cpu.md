@@ -11,7 +11,7 @@ On a busy machine, `'round:3 --forgers'` also lost 0, 15 and 1 of 960 blocks, in
 
 **Cause.** What overflows the ring is read from the sockets, at about twice the cost, so even one block's backlog overflows those too. In a flood the queue is never shut, so the node loses a part of each slot.
 
-**Partly fixed.** A shut queue now lets in the slots that are under way, shuts before it overflows, and also shuts in a flood. See [past the CPU](../past-the-cpu.md) for the figures.
+**Partly fixed.** A flood now narrows the queue to the newest slots. Shutting it early, or in a flood, let a forger [cost honest blocks](10180-pulses-prolong-an-overload.md), and was taken out. See [past the CPU](../past-the-cpu.md) for the figures.
 
 **What is left.** With AVX2, `peak:6` on one core still finishes 0 to 4 blocks of 30. A block is lost if it overflows the ring and the sockets by itself. A node that is behind has finished none of the sets that are coming, so the kernel drops no copy, and all 200,000 packets of a block at peak load must wait.
 

@@ -1,15 +1,13 @@
-//! Has the kernel drop some slots whole while the node is past its CPU, so that it can finish the others.
+//! Has the kernel drop packets in long runs, or by slot, while the node is past its CPU.
 //!
 //! The kernel opens a full socket once a quarter of it has been read. A node that stays short of CPU would
 //! thus lose a part of every block, and finish none. So a queue that overflows again and again is *shut* until it has been read.
 //!
-//! A node without peers can't repair a slot, so its queue goes by the slots that are sending:
-//!
-//! - After an overload, it shuts long before it would overflow again, and still lets those slots in. Not so in a flood.
-//! - When a flood fills the sockets, it is first *narrowed*: it drops only the slots before those.
+//! A flood shuts no queue, since a forger's pulses would keep honest packets out for longer than they last. When one fills
+//! the sockets of a node without peers, its queue is *narrowed*: it drops the slots before those that are sending.
 
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -24,26 +22,16 @@ const OUTRUN_LASTS: Duration = Duration::from_secs(1);
 const LONGEST_BURST: Duration = Duration::from_millis(500);
 /// Overflows that are further apart belong to two overloads.
 const OVERLOAD_LASTS: Duration = Duration::from_secs(5);
-/// Sockets overflow only above the first of these parts. A queue that lets nothing in opens at the second.
+/// Sockets overflow only above the first of these parts. On a node with peers, a shut queue opens at the second.
 const FULL: f32 = 0.5;
 const EMPTIED: f32 = 0.125;
-/// A narrow queue always has drops, so only this shows its overflow. The kernel frees a socket by quarters.
-const BRIM_FULL: f32 = 0.75;
-/// A shut one also opens if fewer packets come, which is under a tenth of full load.
+/// A shut queue also opens if fewer packets come, which is under a tenth of full load.
 const CALM_PER_S: f32 = 20_000.0;
 
-/// A shut queue lets the sending slots in for this long. One that never ends would otherwise keep it shut.
-const SPARED_FOR: Duration = Duration::from_millis(600);
-/// For so long after it has opened, it shuts again at this part of its ring and sockets. The rest is for the slots that it lets in.
-const SHUTS_EARLY_FOR: Duration = Duration::from_secs(1);
-const EARLY: f32 = 0.2;
 /// A flood narrows a queue once it has filled this much more of the sockets. After a pause they only get emptier.
 const FILLING: f32 = 0.125;
-/// It stays narrow for at least this long, since a change of filter takes a system call for each socket. One that
-/// overflows for as long is shut.
+/// It stays narrow for at least this long, since a change of filter takes a system call for each socket.
 const NARROW_FOR: Duration = Duration::from_millis(100);
-/// What a packet takes of a socket's buffer.
-const SOCKET_BYTES_PER_PACKET: usize = 2304;
 
 type Slots = RangeInclusive<u64>;
 const ALL: Slots = 0..=u64::MAX;
@@ -53,18 +41,17 @@ pub struct Shutters {
     is_lone: bool,
     /// Whether either has anything to decide. Other batches take no lock.
     are_in_use: AtomicBool,
-    /// When a lone queue last opened again, in microseconds since 1970, and the first slot that it had dropped.
+    /// When a lone queue last opened again, in microseconds since 1970.
     reopened_us: AtomicU64,
-    first_lost: AtomicU64,
     each: Mutex<[Shutter; 2]>,
 }
 
 impl Shutters {
     /// For a node that `is_lone`, or has peers.
     pub fn new(is_lone: bool) -> Self {
-        let (are_in_use, reopened_us, first_lost) = Default::default();
+        let (are_in_use, reopened_us) = Default::default();
         let each = Mutex::new([is_lone, false].map(Shutter::new));
-        Self { is_lone, are_in_use, reopened_us, first_lost, each }
+        Self { is_lone, are_in_use, reopened_us, each }
     }
 
     /// Only a read opens a queue, and what the kernel drops wakes no reader.
@@ -77,7 +64,7 @@ impl Shutters {
 enum State {
     Open,
     Narrow { since: Duration },
-    Shut { since: Duration },
+    Shut,
 }
 
 /// For one queue. Times are monotonic.
@@ -87,7 +74,6 @@ struct Shutter {
     /// What the kernel should let in.
     admitted: Slots,
     outrun_until: Duration,
-    shuts_early_until: Duration,
     /// The last count of the kernel's drops in this backlog, with its time.
     last_look: Option<(Duration, u64)>,
     /// The emptiest that the sockets have been in it.
@@ -97,24 +83,22 @@ struct Shutter {
 }
 
 /// A queue's backlog, and what has brought it.
-#[derive(Clone)]
 struct Backlog {
-    /// The part of the sockets that it fills, and of those and the ring together.
+    /// The part of the sockets that it fills.
     fullness: f32,
-    with_ring: f32,
     is_flooded: bool,
-    sending: Option<Slots>,
+    /// The lowest slot that is sending, on a node without peers.
+    sending_from: Option<u64>,
 }
 
 impl Shutter {
     fn new(is_lone: bool) -> Self {
-        let (outrun_until, shuts_early_until, last_look, overload) = Default::default();
+        let (outrun_until, last_look, overload) = Default::default();
         Self {
             is_lone,
             state: State::Open,
             admitted: ALL,
             outrun_until,
-            shuts_early_until,
             last_look,
             least_fullness: 1.0,
             overload,
@@ -122,11 +106,11 @@ impl Shutter {
     }
 
     fn is_shut(&self) -> bool {
-        matches!(self.state, State::Shut { .. })
+        self.state == State::Shut
     }
 
-    fn is_in_use(&self, now: Duration) -> bool {
-        self.state != State::Open || self.last_look.is_some() || now < self.shuts_early_until
+    fn is_in_use(&self) -> bool {
+        self.state != State::Open || self.last_look.is_some()
     }
 
     /// The drops a second since the last look, if another is due.
@@ -138,42 +122,26 @@ impl Shutter {
     }
 
     fn look(&mut self, backlog: Backlog, drops: impl FnOnce() -> u64, now: Duration) {
-        let Backlog { fullness, with_ring, is_flooded, sending } = backlog;
+        let Backlog { fullness, is_flooded, sending_from } = backlog;
         let drop_rate = self.drop_rate(drops, now);
         self.least_fullness = self.least_fullness.min(fullness);
-        if let State::Shut { since } = self.state {
-            let is_calm = drop_rate.is_some_and(|it| it < CALM_PER_S);
-            if self.admitted.is_empty() && (is_calm || (!self.is_lone && fullness <= EMPTIED)) {
-                self.shuts_early_until = now;
-                self.open();
-            } else if now >= since + SPARED_FOR && drop_rate.is_some() {
-                self.admitted = NONE;
+        let overflows = drop_rate > Some(0.0) && fullness > FULL;
+        let is_filling = overflows || fullness > self.least_fullness + FILLING;
+        let is_relieved =
+            drop_rate.is_some_and(|it| it < CALM_PER_S) || (!self.is_lone && fullness <= EMPTIED);
+        match (self.state, sending_from.filter(|_| is_flooded)) {
+            (State::Shut, _) if is_flooded || is_relieved => self.open(),
+            (State::Narrow { .. }, None) => self.open(),
+            (State::Narrow { .. }, Some(first)) => self.admitted = first..=u64::MAX,
+            (State::Open, Some(first)) if is_filling => {
+                (self.state, self.admitted) = (State::Narrow { since: now }, first..=u64::MAX);
             }
-            return;
-        }
-        let full = if self.state == State::Open { FULL } else { BRIM_FULL };
-        let overflows = drop_rate > Some(0.0) && fullness > full;
-        // In a flood the ring is read first, and so its wait does not grow.
-        let is_outrun = now < self.outrun_until || self.state != State::Open;
-        let burst = if self.state == State::Open { LONGEST_BURST } else { NARROW_FOR };
-        let is_overloaded = overflows && is_outrun && self.note_overflow(now) > burst;
-        let was_overloaded = now < self.shuts_early_until;
-        // A forger's pulses would keep a member's honest strangers out for longer than they last.
-        if is_overloaded && (self.is_lone || !is_flooded) {
-            // The overflow has spoiled the slots that are sending.
-            (self.state, self.admitted) = (State::Shut { since: now }, NONE);
-        } else if was_overloaded && with_ring > EARLY && !is_flooded {
-            // Each such shut renews the overload, so a forger's small pulses could keep it up for ever.
-            (self.state, self.admitted) = (State::Shut { since: now }, sending.unwrap_or(NONE));
-        } else if let Some(sending) = sending.filter(|_| is_flooded) {
-            let is_filling =
-                overflows || was_overloaded || fullness > self.least_fullness + FILLING;
-            if self.state == State::Open && is_filling {
-                self.state = State::Narrow { since: now };
+            (State::Open, _) if overflows && !is_flooded && now < self.outrun_until => {
+                if self.note_overflow(now) > LONGEST_BURST {
+                    (self.state, self.admitted) = (State::Shut, NONE);
+                }
             }
-            if self.state != State::Open {
-                self.admitted = *sending.start()..=u64::MAX;
-            }
+            (State::Open | State::Shut, _) => {}
         }
     }
 
@@ -187,14 +155,9 @@ impl Shutter {
 
     fn note_emptied(&mut self, now: Duration) {
         (self.last_look, self.least_fullness) = (None, 1.0);
-        match self.state {
-            State::Narrow { since } if now < self.shuts_early_until.max(since + NARROW_FOR) => {
-                return;
-            }
-            State::Shut { .. } if self.is_lone => self.shuts_early_until = now + SHUTS_EARLY_FOR,
-            _ => {}
+        if !matches!(self.state, State::Narrow { since } if now < since + NARROW_FOR) {
+            self.open();
         }
-        self.open();
     }
 
     fn open(&mut self) {
@@ -203,11 +166,11 @@ impl Shutter {
 }
 
 impl Port {
-    /// For a batch that left more in the port, with the queue whose wait is growing, if any, and the slots that are `sending`.
+    /// For a batch that left more in the port, with the queue whose wait is growing, if any, and the lowest slot that is sending.
     pub fn note_backlog(
         &self,
         outrun: Option<Queue>,
-        sending: impl Fn() -> Option<RangeInclusive<u64>>,
+        sending_from: impl Fn() -> Option<u64>,
         now: Duration,
     ) {
         let Shutters { is_lone, are_in_use, each, .. } = &self.shutters;
@@ -223,27 +186,20 @@ impl Port {
             if outrun == Some(queue) {
                 shutter.outrun_until = now + OUTRUN_LASTS;
             }
-            let backlog = self.measure_backlog(queue, is_lone.then(&sending).flatten());
+            let backlog = Backlog {
+                fullness: self.fullness(queue).unwrap_or(0.0),
+                is_flooded: queue == Queue::Open && self.guard.is_flooded(),
+                sending_from: is_lone.then(&sending_from).flatten(),
+            };
             self.change(queue, shutter, |it| it.look(backlog, || self.drops_of(queue), now));
         }
     }
 
-    fn measure_backlog(&self, queue: Queue, sending: Option<Slots>) -> Backlog {
-        let fullness = self.fullness(queue).unwrap_or(0.0);
-        let in_sockets =
-            self.sockets_per_queue * self.buffer_bytes as usize / SOCKET_BYTES_PER_PACKET;
-        let (unread, in_ring) =
-            self.cells.rings.as_ref().map_or((0, 0), |it| (it.backlog(queue), it.capacity()));
-        let with_ring =
-            (unread as f32 + fullness * in_sockets as f32) / (in_ring + in_sockets) as f32;
-        let is_flooded = queue == Queue::Open && self.guard.is_flooded();
-        Backlog { fullness, with_ring, is_flooded, sending }
-    }
-
-    /// When a node without peers last opened its queue after that was shut, since 1970, and the first slot that it had dropped.
-    pub fn reopening(&self) -> Option<(Duration, u64)> {
-        let unix_us = Some(self.shutters.reopened_us.load(SeqCst)).filter(|&it| it > 0)?;
-        Some((Duration::from_micros(unix_us), self.shutters.first_lost.load(SeqCst)))
+    /// When a node without peers last opened its queue after that was shut, since 1970.
+    pub fn reopening(&self) -> Option<Duration> {
+        Some(self.shutters.reopened_us.load(Relaxed))
+            .filter(|&it| it > 0)
+            .map(Duration::from_micros)
     }
 
     /// For a read that left nothing in a queue.
@@ -251,7 +207,7 @@ impl Port {
         if self.shutters.are_in_use.load(Relaxed) {
             let mut shutters = self.shutters.each.lock();
             self.change(queue, &mut shutters[queue as usize], |it| it.note_emptied(now));
-            self.shutters.are_in_use.store(shutters.iter().any(|it| it.is_in_use(now)), Relaxed);
+            self.shutters.are_in_use.store(shutters.iter().any(Shutter::is_in_use), Relaxed);
         }
     }
 
@@ -264,8 +220,7 @@ impl Port {
         }
         if was_shut && !shutter.is_shut() && shutter.is_lone {
             let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            self.shutters.first_lost.store(before.end().saturating_add(1), SeqCst);
-            self.shutters.reopened_us.store(unix.as_micros() as u64, SeqCst);
+            self.shutters.reopened_us.store(unix.as_micros() as u64, Relaxed);
         }
     }
 

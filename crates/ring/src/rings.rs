@@ -166,7 +166,7 @@ impl Rings {
     }
 
     /// A ring counts as full with so many. Each CPU may take one more cell, having just found room.
-    pub fn capacity(&self) -> usize {
+    pub(crate) fn capacity(&self) -> usize {
         self.size.cells.saturating_sub(self.counts.entries().len())
     }
 

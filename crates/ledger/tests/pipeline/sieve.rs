@@ -279,7 +279,7 @@ fn slow_data_alone_is_opened_after_five_of_its_own_gaps() {
 fn only_a_slot_that_was_under_way_when_the_port_reopened_is_given_up() {
     let ([spoiled, next], mut rig) = ([9, 11].map(|slot| block(slot, &[EVEN; 2])), Rig::new());
     rig.now.unix = Duration::from_secs(1);
-    rig.pipeline.shared.note_reopening(rig.now.unix, 9);
+    rig.pipeline.shared.note_reopening(rig.now.unix);
     rig.feed(&altered(&next[0], 1), Load::Busy);
     rig.feed(spoiled[0].parity(), Load::Busy);
     rig.now.unix += Duration::from_millis(100);
@@ -295,28 +295,27 @@ fn only_a_slot_that_was_under_way_when_the_port_reopened_is_given_up() {
 }
 
 #[test]
-fn slots_that_the_shut_port_let_in_are_not_given_up_and_no_forger_names_them() {
+fn the_sending_from_are_those_that_lately_opened_sets_and_no_forger_names_them() {
     let ([spared, forged], mut rig) = ([9, 11].map(|slot| block(slot, &[EVEN; 2])), Rig::new());
     rig.now.unix = Duration::from_secs(1);
-    rig.pipeline.shared.note_reopening(rig.now.unix, 10);
     rig.feed(&altered(&forged[0], 1), Load::Busy);
-    assert_eq!(rig.pipeline.shared.sending_slots(14), None);
+    assert_eq!(rig.pipeline.shared.sending_from(14), None);
     spared.iter().for_each(|set| rig.feed(set.parity(), Load::Busy));
     rig.assert_delivered(&spared);
 
     let sending = [(12, 100), (13, 400), (14, 500), (10, 0)].map(|(slot, after_ms)| {
         rig.now.unix += Duration::from_millis(after_ms);
         rig.feed(block(slot, &[EVEN; 2])[0].parity(), Load::Busy);
-        rig.pipeline.shared.sending_slots(14)
+        rig.pipeline.shared.sending_from(14)
     });
-    assert_eq!(sending, [9..=12, 9..=13, 13..=14, 10..=14].map(Some));
+    assert_eq!(sending, [9, 9, 13, 10].map(Some));
 }
 
 #[test]
 fn a_leader_who_sends_early_while_the_chain_is_quiet_shuts_out_no_slot_from_the_tip_on() {
     let mut rig = Rig::new();
     rig.feed(block(14, &[EVEN; 2])[0].parity(), Load::Busy);
-    assert_eq!(rig.pipeline.shared.sending_slots(10), Some(10..=14));
+    assert_eq!(rig.pipeline.shared.sending_from(10), Some(10));
 }
 
 /// The node was paused for 0.6 s at 50,000 forgeries a second, and reads the newest batch first.

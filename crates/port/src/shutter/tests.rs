@@ -3,7 +3,6 @@ use keelway_fragment::{offset, peek_key};
 use super::*;
 use crate::tests::{Rig, fragments, message};
 
-const SENDING: Slots = 7..=9;
 const RECENT: Slots = 7..=u64::MAX;
 
 /// A shutter, with its clock and the kernel's count of drops.
@@ -31,8 +30,8 @@ impl Watched {
     /// Takes a look with so many `dropped` since the last, and returns what is then let in.
     fn look(&mut self, fullness: f32, dropped: u64) -> Slots {
         (self.now, self.drops) = (self.now + LOOK_EVERY, self.drops + dropped);
-        let (is_flooded, sending) = (self.is_flooded, self.shutter.is_lone.then_some(SENDING));
-        let backlog = Backlog { fullness, with_ring: fullness, is_flooded, sending };
+        let sending_from = self.shutter.is_lone.then_some(*RECENT.start());
+        let backlog = Backlog { fullness, is_flooded: self.is_flooded, sending_from };
         self.shutter.look(backlog, || self.drops, self.now);
         self.shutter.admitted.clone()
     }
@@ -76,27 +75,13 @@ fn a_flood_neither_shuts_nor_narrows_a_members_queue() {
 }
 
 #[test]
-fn a_lone_queue_lets_the_sending_slots_in_while_it_is_shut_but_not_for_ever() {
+fn a_lone_queue_is_shut_until_it_is_read_or_the_load_ends_and_then_only_by_another_overflow() {
     let queue = &mut Watched::new(true).outrun();
     assert_eq!(queue.run(28, 0.9, 1000), 1);
-    assert_eq!(queue.shutter.admitted, NONE, "an overflow has spoiled them");
-    assert_eq!([queue.empty_after(100), queue.look(0.25, 0)], [ALL, SENDING]);
-    assert!((1..30).all(|_| queue.look(0.1, 0) == SENDING));
-    assert_eq!([0, 5000, 10].map(|dropped| queue.look(0.3, dropped)), [NONE, NONE, ALL]);
-    assert_eq!(queue.run(100, 0.3, 0), 0, "the load has ended");
-}
-
-#[test]
-fn an_overloaded_lone_queue_shuts_before_it_overflows_until_a_second_has_been_calm() {
-    let queue = &mut Watched::new(true).outrun();
-    assert_eq!(queue.run(28, 0.9, 1000), 1);
-    for _ in 0..10 {
-        assert_eq!(queue.empty_after(300), ALL);
-        assert_eq!([0.1, 0.25].map(|it| queue.look(it, 0)), [ALL, SENDING]);
-    }
-    assert_eq!([0, 1000].map(|ms| queue.empty_after(ms)), [ALL, ALL]);
-    assert!(!queue.shutter.is_in_use(queue.now));
-    assert_eq!(queue.run(100, 0.9, 0), 0);
+    assert_eq!([5000, 10].map(|dropped| queue.look(0.1, dropped)), [NONE, ALL]);
+    assert_eq!([queue.look(0.9, 1000), queue.empty_after(100)], [NONE, ALL]);
+    assert!(!queue.shutter.is_in_use());
+    assert!((0..100).all(|_| queue.look(0.9, 0) == ALL), "pulses that fit the buffers");
 }
 
 #[test]
@@ -115,23 +100,15 @@ fn only_a_flood_that_fills_the_sockets_narrows_a_lone_queue() {
 }
 
 #[test]
-fn a_narrow_queue_that_keeps_overflowing_is_shut() {
-    let queue = &mut Watched::new(true).flooded();
-    assert_eq!(queue.run(9, 0.9, 5000), 1);
-    assert_eq!([queue.empty_after(100), queue.look(0.0, 0)], [ALL, RECENT]);
-    assert_eq!([(0.25, 0), (0.9, 5000)].map(|(it, drops)| queue.look(it, drops)), [RECENT, NONE]);
-}
-
-#[test]
-fn a_forgers_pulses_that_fit_the_buffers_do_not_prolong_an_overload() {
-    let queue = &mut Watched::new(true).flooded();
-    assert_eq!(queue.run(9, 0.9, 5000), 1);
-    for _ in 0..10 {
-        queue.empty_after(300);
-        assert_eq!(queue.run(5, 0.5, 0), 0);
+fn no_queue_is_shut_during_a_flood_and_none_is_narrow_after_it() {
+    for (is_lone, in_flood) in [(true, RECENT), (false, ALL)] {
+        let queue = &mut Watched::new(is_lone).outrun();
+        assert_eq!(queue.run(28, 0.9, 1000), 1);
+        queue.is_flooded = true;
+        assert_eq!((queue.run(300, 1.0, 5000), queue.look(1.0, 5000)), (0, in_flood));
+        queue.is_flooded = false;
+        assert_eq!(queue.look(0.3, 5000), ALL);
     }
-    assert_eq!(queue.empty_after(300), ALL);
-    assert!(!queue.shutter.is_in_use(queue.now));
 }
 
 impl Rig {
@@ -139,7 +116,7 @@ impl Rig {
     fn shut(&self, admitted: Slots) {
         self.port.note_backlog(Some(Queue::Open), || None, Duration::ZERO);
         self.port.change(Queue::Open, &mut self.port.shutters.each.lock()[0], |it| {
-            (it.state, it.admitted) = (State::Shut { since: Duration::ZERO }, admitted);
+            (it.state, it.admitted) = (State::Shut, admitted);
         });
     }
 
@@ -195,7 +172,7 @@ fn the_kernel_drops_just_the_slots_that_a_lone_queue_shuts_out() {
             let mut got = Vec::from_iter(got.iter().map(|it| peek_key(&it.bytes).unwrap().slot));
             got.sort_unstable();
             assert_eq!((got, rig.port.drops()), ([vec![1], kept].concat(), dropped));
-            assert_eq!(rig.port.reopening().unwrap().1, admitted.end().saturating_add(1));
+            assert!(rig.port.reopening().is_some());
         }
     }
 }

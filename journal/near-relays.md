@@ -138,4 +138,4 @@ None lost a block.
 - **Small sets and small blocks.** A set holds nothing back below k + 6 positions, and a block of 1 kB in a 32:32 set still costs 46 datagrams.
 - **A leader that dies while it holds parity.** On 75 real nodes, it was stopped 10 ms after its submit, just as a fifth of all packets began to be lost, or a third of the relays to withhold.
   All 16 blocks whose next leader had got its copy came within 270 ms. The two whose next leader was down too were lost. With a steady loss of a fifth, none of nine was.
-- Bugs [10120](bugs/10120-relays-that-hide-from-a-far-leader.md), [10121](bugs/10121-heavy-loss-accuses-honest-relays.md) and [10230](bugs/10230-a-lossy-member-falls-behind.md).
+- Bugs [10120](bugs/10120-relays-that-hide-from-a-far-leader.md), [10121](bugs/10121-heavy-loss-accuses-honest-relays.md), [10140](bugs/10140-near-relays-share-the-leaders-link.md) and [10230](bugs/10230-a-lossy-member-falls-behind.md).

@@ -283,7 +283,7 @@ impl<T: Own> Leading<T> {
     ) -> Option<Hop> {
         let ((key, position), routes) = (fragment.place(), turn.routes);
         let (id, list) = (fragment_id(key, position), routes.list.as_ref()?);
-        self.near.refresh(list, key.slot, &self.liveness, now);
+        self.near.refresh(routes, key.slot, &self.liveness, now);
         let standing = |peer| match self.silence.standing(turn.identity(peer), is_trial, now) {
             Standing::Untried(_) if !is_trial && !takes_untried => Standing::Unfit,
             Standing::Proven(_) | Standing::Untried(_)

@@ -49,7 +49,8 @@ pub(crate) struct Near {
 }
 
 impl Near {
-    pub fn refresh(&mut self, list: &Arc<PeerList>, slot: u64, liveness: &Liveness, now: Duration) {
+    pub fn refresh(&mut self, routes: &Routes, slot: u64, liveness: &Liveness, now: Duration) {
+        let Some((list, me)) = routes.list.as_ref().zip(routes.own_entry()) else { return };
         let is_same_list = self.made.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, list));
         if !is_same_list {
             *self = Self::default();
@@ -58,7 +59,10 @@ impl Near {
         }
         (self.made, self.rings) = (Some((list.clone(), now)), Default::default());
         let tree = list.tree(slot);
-        for &peer in tree.members() {
+        // Members at the leader's address answer soonest, but would fill the link that its own sends need.
+        let own = me.address.ip();
+        let shares_link = |peer| list.peer(peer).address.ip() == own && !own.is_loopback();
+        for &peer in tree.members().iter().filter(|&&it| !shares_link(it)) {
             let Some(round_trip) = liveness.round_trip(&list.peer(peer).identity) else { continue };
             for (ring, _) in self.rings.iter_mut().zip(RADII).filter(|it| round_trip <= it.1) {
                 let start = ring.last().map_or(0.0, |it| it.1);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelway_fragment::SetKey;
 use keelway_peers::{Peer, PeerIndex, PeerList};
-use keelway_relay::{Leading, Own, PermitKeys, Routes, Turn, Witness};
+use keelway_relay::{Hop, Leading, Own, PermitKeys, Routes, Turn, Witness};
 use keelway_signature::PublicKey;
 use keelway_types::SlotLength;
 use rand::rngs::StdRng;
@@ -268,4 +268,27 @@ fn a_fragment_that_has_an_understudy_is_repeated_only_if_it_has_not_come_back() 
     }
     let repeated = leading.overdue(&mut turn, 420 * MS).into_iter().map(|it| it.1.0.index);
     assert_eq!(BTreeSet::from_iter(repeated), BTreeSet::from([64]));
+}
+
+/// Bug 10140.
+#[test]
+fn no_member_at_the_leaders_own_address_is_a_near_relay() {
+    // Ten members share each address, and only those of the first two answer soon.
+    let peer = |n| Peer::new(identity(n), ([10, 0, 0, n as u8 / 10], 1 + n).into(), 1);
+    let list = Arc::new(PeerList::new((0..MEMBERS).map(peer).collect()).unwrap());
+    let routes = Routes::new(Some((list.clone(), identity(0))), Vec::new())
+        .with_permit_keys(Arc::new(OneKey))
+        .with_old_members(BTreeSet::new());
+    let (mut leading, schedule) = (Leading::default(), |_| Some(identity(0)));
+    for now in (0..20).map(|ms| ms * MS) {
+        for (to, probe) in leading.liveness.due(&list, &identity(0), now) {
+            let took = if to < 20 { 2 * MS } else { 100 * MS };
+            leading.liveness.on_answer(&probe.answer(&identity(to)).unwrap(), now + took);
+        }
+    }
+    let (mut turn, key) = (Turn::new(&routes, &schedule), SetKey { slot: 0, index: 0 });
+    let hops = (0..64).filter_map(|at| leading.send(&Fragment(key, at), &mut turn, 200 * MS));
+    let named = hops.filter(|it| matches!(it, Hop::Substitute(_))).filter_map(Hop::peer);
+    let named = BTreeSet::from_iter(named.filter(|&it| it < 20));
+    assert_eq!(named, BTreeSet::from_iter(10..20));
 }

@@ -2,7 +2,7 @@
 //!
 //! A window can have 40,000 slots. The ledger's thread gives only an outline of it, as runs of slots.
 //! A slot is read from the log again if its place in the outline has changed, if it has a new record,
-//! or if it is unfinished.
+//! or if it is unfinished or had a torn set.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,8 +19,10 @@ use crate::{SlotView, View};
 pub struct Outline {
     /// The keys of [`View::slots`].
     slots: SlotSet,
-    /// Those that are tracked and may yet complete. A torn set of one can come back without a record.
+    /// Those that are tracked and may yet complete.
     unfinished: SlotSet,
+    /// Those with a torn set, which can come back without a record.
+    pub(crate) torn: SlotSet,
     partial_sets: BTreeMap<u64, Vec<(u32, Positions)>>,
     /// The view shows every record before this position.
     pub(crate) log_end: Option<Position>,
@@ -132,7 +134,7 @@ impl View {
         };
         let differing = sets(self).zip(sets(earlier)).filter(|(now, before)| now != before);
         let unfinished = self.outline.unfinished.union(&earlier.outline.unfinished);
-        differing.fold(unfinished, |changed, (now, before)| {
+        differing.fold(unfinished.union(&earlier.outline.torn), |changed, (now, before)| {
             changed.union(&now.without(&before)).union(&before.without(&now))
         })
     }

@@ -160,3 +160,10 @@ fn a_parked_slot_is_judged_as_soon_as_a_peers_block_has_mended_it() {
 fn a_liars_torn_version_gives_way_to_a_peers_within_the_window() {
     keelway_sim::run(4_340).unwrap();
 }
+
+#[test]
+fn repairs_view_shows_a_torn_set_that_comes_back_to_an_abandoned_slot() {
+    for seed in [1_000_700_043, 1_000_700_204] {
+        keelway_sim::run(seed).unwrap();
+    }
+}

@@ -64,18 +64,18 @@ The figures above are of a lone queue that also shut in a flood. For a second af
 "Let neither a forger's pulses nor an early leader shut honest slots out of a lone node (10180, 10181)". A model that tested them found that each helps a forger:
 
 - **Shutting early** renewed itself, so pulses that fit the buffers [cost nearly every block](bugs/10180-pulses-prolong-an-overload.md).
-- **Shutting in a flood** loses whole each slot that begins meanwhile, where parity covers a mild overflow. A flood that names a slot ahead of the tip passes a narrow queue. With light blocks on one core, it cost 1 and 6 of 12 blocks, against 0 and 1 before any of this work. In heavier overloads, both lost 11 or 12.
+- **Shutting in a flood** loses whole each slot that begins meanwhile, where parity covers a mild overflow. A flood that names a slot ahead of the tip passes a narrow queue. With light blocks on one core, it cost 1 and 6 of 12 blocks. Without it, and before any of this work, the same flood cost none.
 
-These runs took turns on the busy Xeon. The senders fell behind in each, so they compare only with each other.
+These runs took turns on the busy Xeon:
 
 | Blocks that came | With both | Without |
 | --- | --- | --- |
-| Peak flood at 256 MiB, of 15 | 13, 11 | 15, 15 |
-| Peak flood on two cores, of 15 | 3, 3 | 6, 3 |
-| Peak load on one core, of 15 | 0, 0 | 0, 0 |
-| Round load on one core, of 960 | 89, 102 | 55, 74 |
+| Peak flood at 256 MiB, of 15 | 13, 10, 7, 13 | 10, 0, 3, 1 |
+| Peak flood on two cores, of 15 | 15, 12 | 15, 15 |
+| Round load on one core, of 960 | 485, 857 | 534, 679 |
 
-So only small blocks far past the CPU gained by them. The first two wrong guesses below are about those rules.
+So most of the gain at 256 MiB came from shutting after all, and bug 9803 is nearly as it was. We gave that up, since a forger must gain nothing by a rule.
+An earlier series showed the opposite for that row, 13 and 11 against 15 and 15, but stray programs had held its senders back. The first two wrong guesses below are about those rules.
 
 ## Wrong guesses
 

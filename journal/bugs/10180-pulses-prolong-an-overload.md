@@ -6,7 +6,7 @@ Found by a model that tested the kernel's dropping of slots. No release has it.
 
 **Trigger.** A node without peers has been overloaded once. A forger then sends a pulse just before each slot, which fills over a fifth of the ring and sockets but overflows neither.
 
-**How it shows.** On one core, with pulses of 48,000 packets, two runs lost 8 of 10 and 8 of 8 honest blocks. The same pulses cost none without the first overload, and none before queues shut early.
+**How it shows.** With pulses of 48,000 packets, a node on a shared core lost 8 of 10, 8 of 8 and 8 of 8 honest blocks. With the core to itself it lost 2 of 8. The same pulses cost none without the first overload, and none before queues shut early.
 
 **Cause.** For a second after it has opened, a queue shuts at a fifth of its room, and each such shut began that second anew. The slot that began meanwhile lost its start, and was given up.
 

@@ -10,7 +10,7 @@ Found by a model that measured the sieve.
 
 **Cause.** The idle cores had no worker: those settings leave one or two, and they were busy. With a ring of 32,768 cells they just held the flood. A small ring overflowed at the first stall, and a packet from the sockets costs ten times as much to read, so they never caught up.
 
-**Partly fixed.** When a flood fills the sockets, the kernel drops the slots before those that are sending, which is nine tenths of a flood over the window. Such nodes now keep 4 to 10 blocks of 10. See [past the CPU](../past-the-cpu.md).
+**Partly fixed.** When a flood fills the sockets, the kernel drops the slots before those that are sending, which is nine tenths of a flood over the window. At 256 MiB, four runs then kept 0 to 10 blocks of 15. Shutting the queue too kept 7 to 13, but let a forger cost other nodes blocks. See [past the CPU](../past-the-cpu.md).
 
 **What is left.** The sieve holds half of a ring of 2,048 cells, and the workers' batches a quarter, so 0.3 ms are left for a stall. With `owners = 1`, the sockets overflow within 20 ms, before the flood is known as one.
 

@@ -1,5 +1,5 @@
-"""A lone node on one core gets honest blocks. Just before some slots, a forger sends a pulse
-that its ring and sockets can hold.
+"""A lone node shares one core with spin=3 busy programs, and gets honest blocks. Just before some
+slots, a forger sends a pulse that its ring and sockets can hold.
 
   case=after   a flood has overflowed the node a second earlier
   case=early   the chain has been quiet, but for a leader who sends its later slot already
@@ -43,6 +43,9 @@ else:
         bg(send_early, [slot - 3 for slot in judged])
 for slot in pulses:
     forge(net.at(slot) - size / THREADS / RATE, size)
+busy = ["taskset", "-c", node.cpus, "sh", "-c", "while :; do :; done"]
+for _ in range(opt("spin", 3)):
+    net.spawn(busy)
 net.lead(slots, 200, [node])
 settle(net, node)
 result = net.check(node.tails[0], slots=judged)

@@ -43,7 +43,7 @@ else:
         bg(send_early, [slot - 3 for slot in judged])
 for slot in pulses:
     forge(net.at(slot) - size / THREADS / RATE, size)
-busy = ["taskset", "-c", node.cpus, "sh", "-c", "while :; do :; done"]
+busy = ["taskset", "-c", node.cpus, "timeout", "60", "sh", "-c", "while :; do :; done"]
 for _ in range(opt("spin", 3)):
     net.spawn(busy)
 net.lead(slots, 200, [node])

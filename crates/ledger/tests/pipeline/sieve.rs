@@ -295,7 +295,7 @@ fn only_a_slot_that_was_under_way_when_the_port_reopened_is_given_up() {
 }
 
 #[test]
-fn the_sending_from_are_those_that_lately_opened_sets_and_no_forger_names_them() {
+fn the_sending_slots_are_those_that_lately_opened_sets_and_no_forger_names_them() {
     let ([spared, forged], mut rig) = ([9, 11].map(|slot| block(slot, &[EVEN; 2])), Rig::new());
     rig.now.unix = Duration::from_secs(1);
     rig.feed(&altered(&forged[0], 1), Load::Busy);

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a model that checked a record of calls against the guarantees.
+**Found by** a model that [checked a record of calls](../record-check-at-peak.md) against the guarantees.
 
 **How it showed.** A host sent 100 signatures in one message, and one was wrong or 63 bytes long. The answer was `invalid`, which says that the sets signed before have gone out. In 17 of 20 such calls some had not, up to 18. No second root was ever offered, and the same call again finished the block.
 

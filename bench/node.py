@@ -199,7 +199,7 @@ def describe(report: dict[str, Any], tables: Path) -> str:
         f"{report['socket_drops']} {report['outcomes'].get('turned_away', 0)}",
         f"{report['sender_lag_ms']:.0f}",
     ]
-    if report["quietest_cores"] < 0.1:
+    if report["quietest_cores"] is not None and report["quietest_cores"] < 0.1:
         parts.append(f"idle {report['quietest_cores']}")
     parts.append(f"{report['threads']} threads, log {report['log_mib']} MiB")
     parts.append(f"written {report['written_per_byte']}")

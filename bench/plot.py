@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plots the tables that `keelway testnet --csv DIR` writes. Needs matplotlib.
 
-bench/plot.py DIR docs/internals/fleet-spread.svg --fault 180..190:'Power cut'
+bench/plot.py DIR spread.svg --fault 180..190:'Power cut'
 """
 
 import argparse

@@ -1,5 +1,7 @@
 # Near relays, and parity that is held back
 
+Parity is [no longer held back](all-parity.md), so the costs here are not today's.
+
 ## The problem
 
 Sixteen seats at 50 ms should reach 2,500 members with an excess of 20 ms at p99, at a cost of 2.2. The tree with [lanes](lanes.md) was made for one large block at a time.

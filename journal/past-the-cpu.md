@@ -109,3 +109,35 @@ The kernel's cores in the peak flood, with a trial switch for each row:
 
 A member's ticketed duplicates were thought to be its main cost. Its profile in the peak flood has no such peak: the largest item was 5% for finding the tickets of strangers' packets, which bare fragments now skip.
 Filtering those duplicates would also have to stop whenever a leader has summoned the node as a witness, so it was not built.
+
+## Settled slots in place of a range
+
+The range dropped every slot below those that were sending, so a pulse [cost a late leader its block](bugs/10182-a-narrowed-queue-drops-a-late-slot.md).
+
+| Option | Outcome |
+| --- | --- |
+| No narrowing | Not built. It gives up the first table's gains, such as every block of the peak flood without rights |
+| Narrow only once the sockets overflow | Not built. Parity covers a mild overflow, and the late slot would still be lost whole |
+| One range, from the lowest slot that lacks its block | Not built. One skipped slot would end narrowing for a minute |
+| Drop the slots that opened sets earlier, but not lately | Not built. It loses a block whose second half is late |
+| **Drop the slots whose block is logged, as up to 16 runs** | The ledger gives the port that set at each tick. It replaced the guess from opened sets |
+
+Slots from before the start count as settled too, or narrowing would do little in a node's first minute. With many seats of which some are empty, 16 runs cover little of the window, so narrowing then gains little.
+
+Three runs in turn on 32 idle EPYC cores with AVX2. The new build also has [the changes for the least memory](least-memory.md).
+
+| Case | Before: blocks; p99, ms | Cores | After: blocks; p99, ms | Cores |
+| --- | --- | --- | --- | --- |
+| `lone:3` | all; 2.1, 2.6, 2.4 | 1.34–1.49 | all; 2.3, 1.9, 2.2 | 1.46–1.58 |
+| `peak:3` | all; 6.3, 2.9, 3.6 | 1.80–2.07 | all; 3.1, 2.9, 3.6 | 1.86–1.91 |
+| `peak-flood:3` | all; 45, 7.6, 4.4 | 2.54–3.71 | all; 36, 3.6, 8.7 | 2.35–2.84 |
+| `round:3` | all; 5.5, 4.0, 3.5 | 1.82–2.04 | all; 3.6, 4.4, 4.0 | 1.74–1.94 |
+| `forgers:4` | all; 10.5, 14.8, 39 | 2.89–3.71 | all; 12.8, 30, 38 | 3.21–3.71 |
+| `peak-flood-no-rights:3` | all; 40, 42, 34 | 5.39–6.63 | all; **51, 54, 54** | 5.75–5.84 |
+| `peak-flood:3` on two cores | 0, 5, 6 of 15 | 1.9 | 5, 11, 9 of 15 | 1.9 |
+| `peak-flood:3` at 256 MiB | 11, 0, 11 of 15 | 2.2–2.4 | **0, 14, 1** of 15 | 3.0–3.4 |
+
+The p99 without rights was higher in all three runs, and we did not trace why.
+
+The forgers' single tactics ran only on the busy Xeon, where every run was void. Five kept all 10 blocks. In three runs in turn, `false-versions:2` kept 10, 2 and 6 before and 8, 7 and 5 after, and one more run after kept none.
+`open-copies:2` kept 1, 6 and 3 before, and 8, 2 and 10 after.

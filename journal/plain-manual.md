@@ -20,7 +20,7 @@ These bounds left docs/guarantees.md. They still hold.
 | A slot with a conflict logs sets up to 80,000 data fragments, so a later set leaves no proof | At `MOST_LOGGED_FRAGMENTS`, and under "a node reports a conflict only if…" |
 | A set that is dropped again logs what is new 16 times in a slot; one root under two names is found among the first 256 dropped sets | At `MOST_LATER_REMNANTS` and `MOST_DROPPED_ROOTS_PER_SLOT`, and under the same limit |
 | A packet with the signature of a finished set is not checked; 32,768 drops a slot are events; the host's sets are dropped last; rows run short | docs/internals/architecture.md |
-| `too_many_sets` has no proof | docs/internals/wire-format.md |
+| `too_many_sets` has no proof | docs/wire-format.md |
 | A restart forgets what was relayed | docs/internals/relay.md |
 | Repair's answers can make a node drop young sets, until the lying peer is replaced | Only here. The sets are repaired, and no user can act on it |
 

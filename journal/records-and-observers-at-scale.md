@@ -13,7 +13,7 @@ Two smaller questions need one quiet machine, since even 0.6.0 lost half its blo
 
 ## The answer
 
-They hold: no run had a wrong byte, and the last had every block. The times miss the model's, by most while thousands catch up. [Fleet](../docs/internals/fleet.md) has the setup and the figures.
+They hold: no run had a wrong byte, and the last had every block. The times miss the model's, by most while thousands catch up. [The fleet of 0.7.0](fleet-of-0.7.0.md) has the setup and the figures.
 
 | Run | Cores | Build, by its last change here | Verdict | Core-hours |
 | --- | --- | --- | --- | --- |

@@ -5,7 +5,7 @@
 A lone node on eight cores lost nearly every block in the peak flood (bug [8101](bugs/8101-peak-flood-loses-blocks.md)). Reading sockets took half of its CPU, which [the ring](ring.md) ends.
 Most of the rest was bookkeeping. Each forgery was bundled, asked the owner for a gate, was looked up in its shard twice, and was copied into the queue of unverified packets. Five helpers then spent all spare time on checks that could never keep up.
 
-[The architecture](../docs/internals/architecture.md#the-sieve) describes what replaced that queue and [the forecast](work-at-the-kth-packet.md).
+[The architecture](../docs/internals/architecture.md#the-unverified-queue) describes what replaced that queue and [the forecast](work-at-the-kth-packet.md).
 
 ## One sieve, and no lanes
 

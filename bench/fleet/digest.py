@@ -84,7 +84,9 @@ def digest(
     arrived = first_times(testnet[ARRIVED])
     for (slot, key), held in first_times(testnet[HELD]).items():
         node, index = key >> 32, key & INDEX
-        if is_wanted(slot) and (times := in_node[node].get((slot, index))):
+        # Of a node without stamps, such as an older release, only the two ends are known.
+        times = in_node[node].get((slot, index)) if in_node[node] else [arrived[slot, key]] * 3
+        if is_wanted(slot) and times:
             own = [index, arrived[slot, key], *times, held]
             blocks[node, slot] = list(map(max, own, blocks.get((node, slot), own)))
     last_sets = {slot: [index, time] for slot, index, time in testnet[SENT] if is_wanted(slot)}

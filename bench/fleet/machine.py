@@ -173,9 +173,13 @@ def run_testnet(args: argparse.Namespace, echo: Echo, notes: Notes) -> None:
 
     chain = plan["chain"]
     slots = chain["slots"]["end"] - chain["slots"]["start"]
-    every = -(-slots // args.blocks)
+    every: int = -(-slots // args.blocks)
+
+    def is_wanted(slot: int) -> bool:
+        return slot < int(chain["seats"]["from"]) or round_of(chain, slot) % every == 0
+
     nodes = {int(pid): node for known in notes.all()["nodes"] for pid, node in known.items()}
-    times = digest(stamps, nodes, echo.start, lambda it: round_of(chain, it) % every == 0)
+    times = digest(stamps, nodes, echo.start, is_wanted)
     shutil.rmtree(stamps)
     save(args, echo, notes, times | {"nodes": None})
     for path in records.glob("*.jsonl"):
@@ -205,7 +209,7 @@ def main() -> None:
     add("--members", type=int, default=2500)
     add("--start-in", type=int, default=10, metavar="S", help="from the start on host 0")
     add("--port", type=int, default=7900, help="this UDP port and the next are for the timing")
-    add("--blocks", type=int, default=640, help="the stamps of at most so many blocks are kept")
+    add("--blocks", type=int, default=640, help="the stamps of about so many blocks are kept")
     add("--rates", type=int, nargs="+", default=[5000, 10_000, 20_000, 30_000, 45_000])
     own = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
     args = parser.parse_args(sys.argv[1:own], argparse.Namespace(flags=sys.argv[own + 1 :]))

@@ -57,6 +57,10 @@ class Machine:
                 sums[name] += value / (end - begin)
         return sums
 
+    def stolen(self, begin: float, end: float) -> float:
+        """The share of its cores' time that the hypervisor took."""
+        return self.used(begin, end)["steal"] / 1000 / int(self.notes["cores"])
+
     def counted(self, begin: float, end: float) -> dict[str, float]:
         """How much the nodes' metrics rose between these seconds, if all nodes answered at both."""
         found = dict(self.notes["metrics"])

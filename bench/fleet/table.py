@@ -19,6 +19,7 @@ from results import Block, Fleet, Hop, quantile, read_json
 
 DATA_FRAGMENTS = {"even": 32, "small": 4, "tiny": 2}
 QUORUM = 0.8
+QUIET = 0.1
 MEMBER_PHASES = ["has k packets", "has recovered it", "has begun its commit", "has it durably"]
 PARTS = [
     "direct delay",
@@ -172,12 +173,18 @@ class Run:
                     found.append(Delivery(times[-1] - block.submitted, block.slot, node, parts))
         return sorted(found, key=lambda it: it.total - it.parts[0])
 
-    def print_parts(self, blocks: list[Block]) -> None:
+    def print_parts(self, blocks: list[Block], quiet: set[int]) -> None:
         found = self.deliveries(blocks)
         owed = sum(node != self.leader(block) for block in blocks for node in self.timed)
         excess = (it.total - it.parts[0] for it in found)
         print(f"\n{len(found):,} of {owed:,} deliveries came as ranges.", end=" ")
         print(f"p50; p99: {pair(it.total for it in found)}. Excess: {pair(excess)}.")
+        leaders = {block.slot: block.host for block in blocks}
+        between = [it for it in found if {it.node % self.hosts, leaders[it.slot]} <= quiet]
+        print(
+            f"Among the {len(quiet)} machines with under {QUIET:.0%} of their time stolen:", end=" "
+        )
+        print(f"{pair(it.total - it.parts[0] for it in between)}.")
         cuts = [(0, 0.9), (0.45, 0.55), (0.9, 0.99), (0.99, 1)]
         groups = [found[int(len(found) * low) : int(len(found) * high)] for low, high in cuts]
         if not all(groups):
@@ -273,7 +280,8 @@ def main() -> None:
         print(f"\n## Seconds {begin} to {end}, with {len(blocks)} blocks timed")
         run.print_phases(blocks)
         run.print_quorum(blocks)
-        run.print_parts(blocks)
+        quiet = {it.host for it in run.machines if it.stolen(begin, end) < QUIET}
+        run.print_parts(blocks, quiet)
         print_machines(fleet, begin, end)
         run.print_costs(begin, end, args.device)
 

@@ -249,6 +249,16 @@ def works_over_tls_and_only_with_the_right_token(rig: Rig) -> None:
 
 
 @case
+def takes_no_proxy_to_loopback(rig: Rig) -> None:
+    """Bug 10441. The proxy would get the token in the clear."""
+    address = own_address()
+    rig.write("host", b"host" * 8)
+    rig.node("node", f"--api-listen={address}", "--api-host-token-file=host").start()
+    rig.environment |= {"grpc_proxy": f"http://{own_address()}", "no_grpc_proxy": "none.invalid"}
+    rig.drive("root", [f"http://{address}"], token_file="host", slot=1).next("root")
+
+
+@case
 def produces_a_large_block_and_may_repeat_the_call(rig: Rig) -> None:
     node, data = rig.node("node"), batch(1, 12_000_000)
     parent, file = UNWANTED, rig.write("block", data)
@@ -263,6 +273,13 @@ def produces_a_large_block_and_may_repeat_the_call(rig: Rig) -> None:
     assert again.next("produced")["id"] == id
     foreign = rig.drive("produce", [node], slots=[FOREIGN_SLOTS[0]], file=file)
     assert foreign.next("error")["reason"] == "invalid"
+
+
+@case
+def produces_with_no_limit_on_its_wait(rig: Rig) -> None:
+    """Bug 10442."""
+    node, file = rig.node("node").start(), rig.write("block", batch(1))
+    rig.drive("produce", [node], slots=[1], file=file, waits_for_ever=True).next("produced")
 
 
 @case

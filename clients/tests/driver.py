@@ -1,6 +1,7 @@
 """Runs one job on the Python client. rig.py describes the jobs and their output."""
 
 import json
+import math
 import sys
 import time
 from pathlib import Path
@@ -54,10 +55,11 @@ def produce(client: Client) -> None:
     leader = Leader.open(client, job["key"])
     parent: Any = job.get("parent") and (job["parent"][0], bytes.fromhex(job["parent"][1]))
     whole = Path(job["file"]).read_bytes() if "file" in job else None
+    limit = {"seconds": math.inf} if job.get("waits_for_ever") else {}
     for slot in job["slots"]:
         began = time.monotonic()
         block = map(bytes.fromhex, sys.stdin) if whole is None else whole
-        parent = slot, leader.produce(slot, parent, block)
+        parent = slot, leader.produce(slot, parent, block, **limit)
         say("produced", id=parent[1].hex(), ms=1000 * (time.monotonic() - began))
 
 

@@ -35,6 +35,7 @@ programs = Programs(
     validators={
         "python": [sys.executable, str(CLIENTS / "python/examples/validator.py")],
         "typescript": ["node", str(node_folder / "validator.mjs")],
+        "rust": [str(args.rust_driver.resolve().with_name("longest_chain"))],
     },
 )
 

@@ -12,6 +12,10 @@ A later set that liars do hide is left to repair, until the witnesses' verdicts 
 Counting a position as back once most witnesses have it halved the blocks that need repair. But five liars could then cover for a relay, where it takes seven now.
 [The journal](../near-relays.md#repeats-beside-lying-witnesses) has the trials, and the part that is fixed.
 
+Since all parity goes out, the first seed gives 164 ms at p99 and 1.3 s at most. A [second allowance](../all-parity.md#trials-that-gained-nothing) for rerouting gained nothing.
+
+**Test.** `relays_that_send_only_to_the_leader_leave_few_blocks_to_repair` is expected to fail.
+
 ```sh
 keelway-model third-echoes --validators FILE --round-trips FILE    # and with --tree-only
 ```

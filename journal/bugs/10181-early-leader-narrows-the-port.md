@@ -10,6 +10,6 @@ Found by a model that tested the kernel's dropping of slots. No release has it.
 
 **Cause.** The liar's slot was the only one that counted as sending, and a narrow queue drops all before those. The honest slot could then open no set, and so did not count either.
 
-**Fix.** The sending slots begin no later than the tip. A node whose tip is ahead of the chain still lacks that guard for the slots between the two.
+**Fix.** The sending slots begin no later than the tip. The fix of [bug 10182](10182-a-narrowed-queue-drops-a-late-slot.md) replaced that rule: no slot that lacks its block is dropped.
 
-**Test.** `a_leader_who_sends_early_while_the_chain_is_quiet_shuts_out_no_slot_from_the_tip_on`, and `pulses_shut_out_slots.py case=early`.
+**Test.** `pulses_shut_out_slots.py case=early`.

@@ -1,13 +1,15 @@
-# 10201: a node whose duty fills its upload sends more than that
+# 10201: a node that forwards more than duty leaves sends more than its upload
 
 Status: open
 
-Found by a model comparing [the upload's budget](../one-upload-budget.md) with the contract, which says that all that a node sends fits in its upload. It has not been measured.
+Found by a model comparing [the upload's budget](../one-upload-budget.md) with the contract, which says that all that a node sends fits in its upload.
 
-**Trigger.** Duty leaves less than a fifth of the upload while peers ask for repair or transfers, or the new fragments for spares and `forward-to` are more than what is left.
+**Trigger.** The new fragments for spares and `forward-to` are more than duty leaves of the upload.
 
-**How it shows.** Repair and transfers each still get about a tenth, and those fragments never wait. Duty does not make room for them, so on a link that is no faster than `upload` they can delay it.
+**How it shows.** Those fragments never wait, and duty does not make room for them. A member with 32 Mbit/s and two such addresses sent 35. On a link that is no faster than `upload`, they can delay its duty.
 
-**Why it stays.** Without that tenth, a block that only this node holds could not be had while its duty lasts. Spares and `forward-to` may have no repair at all.
+Wrong guess: that the least shares of repair and transfers do the same. Duty does make room for those, as `each_kind_gets_what_those_above_leave_and_repair_and_transfers_at_least_a_tenth` shows.
 
-**A fix to try.** Count them against duty, so that the leader sees this relay's echoes come late and gives it less.
+**Why it stays.** Spares and `forward-to` may have no repair at all, so their fragments can't be dropped. Counting them against duty would stop the duty of a member whose spare is on a faster, local link.
+
+**Test.** `forwarding_exceeds_upload.py`.

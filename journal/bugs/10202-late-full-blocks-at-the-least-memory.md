@@ -4,7 +4,7 @@ Status: open
 
 This is the last row of [bug 540](540-dear-honest-sets-past-the-cpu.md), which was never traced, and was taken for fixed because it stopped showing.
 
-**Trigger.** A lone node has the least `memory-limit`, and so one worker. Half of each honest 32:32 set comes 100 ms late at full load, while liars send 100,000 lone fragments a second.
+**Trigger.** A lone node has the least `memory-limit`, and so had one worker. Half of each honest 32:32 set comes 100 ms late at full load, while liars send 100,000 lone fragments a second.
 
 **How it shows.** Honest sets are dropped, and one to three blocks of four are lost. The node says `overload`. No packet is lost at the socket.
 
@@ -14,6 +14,11 @@ This is the last row of [bug 540](540-dear-honest-sets-past-the-cpu.md), which w
 | f078e601 | 4 of 6 |
 | 3d1cfac9 | 3 of 4 |
 
-**Cause.** Not traced. The failing run turned away 156,000 packets, so the worker was short of time. These runs are too few to say whether the newer builds are worse.
+**Causes.** [The trace](../least-memory.md) found five. The worker fell behind, and the memory's shares held the honest slot to less than its sets need.
+
+**Partly fixed.** On idle cores, 4 runs of 6 now keep every block, against none of 5. On busy ones, 14 of 17 do.
+
+**What is left.** A slot that holds under half of the average may always open sets, and the honest slot's 11 MB raise that average. So seven liars can take 12 MB within 100 ms.
+If a wave of their drops then shrinks the pool, the oldest sets left are honest ones: one run dropped them at 98 ms. A sync of over 50 ms also loses blocks, since the recovered sets then need as much again.
 
 **Test.** `late_sets_at_least_memory.py k=2 rate=100000 sets=1200`. It also stays among bug 540's timed scripts.

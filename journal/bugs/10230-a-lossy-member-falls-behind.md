@@ -1,6 +1,6 @@
 # 10230: a member that loses a quarter of its packets falls behind, where 0.7.0 kept up
 
-Status: open
+Status: fixed
 
 Found by a model testing near relays. No release has it.
 
@@ -15,11 +15,9 @@ Found by a model testing near relays. No release has it.
 
 No block was lost in those 12 s. A longer or larger load was not tried, and a member that falls behind by the whole window would get a `gap`.
 
-**Cause.** A leader sends 46 of a set's 64 positions, and holds the rest unless it sees loss itself (`Reserve::can_hold`). At 30% loss the member lacks k positions of two sets in five, where with all 64 it lacked them for one in 4,000.
-Repair then carries much of the load, over TCP on the same lossy link.
+**Cause.** A leader sent 46 of a set's 64 positions, and held the rest unless it saw loss itself. At 30% loss the member lacked k positions of two sets in five, where with all 64 it lacked them for one in 4,000.
+Repair then carried much of the load, over TCP on the same lossy link.
 
-A fix needs a way for such a member to get more without TCP, such as parity over UDP from its partners.
+**Fix.** A leader [sends all parity at once](../all-parity.md).
 
-```sh
-keelway-model calm --nodes 200 --block-bytes 10MB --blocks 12 --lossy-nodes 25 --validators FILE --round-trips FILE    # 976 ms at p99, and 38 with --tree-only
-```
+**Test.** `a_member_that_loses_a_quarter_of_its_packets_keeps_up_as_it_does_with_the_tree`.

@@ -10,7 +10,7 @@ Found by a model that measured the sieve.
 
 **Cause.** Reading 2.4 million packets a second from sockets takes nearly all eight cores.
 
-**Partly fixed.** Only 4% of that flood is junk, so a classic BPF program [drops old slots](../past-the-cpu.md) in its place, once the sockets fill. Five runs then kept every block, on 5.0 to 5.7 cores.
+**Partly fixed.** Only 4% of that flood is junk, so a classic BPF program [drops finished slots](../past-the-cpu.md) in its place, once the sockets fill. Five runs then kept every block, on 5.0 to 5.7 cores.
 
 **What is left.** A flood that names the newest slots passes that program. One such run kept 9 blocks of 10.
 

@@ -12,6 +12,9 @@ Found by a model that measured the sieve.
 
 **Partly fixed.** When a flood fills the sockets, the kernel drops the slots before those that are sending, which is nine tenths of a flood over the window. At 256 MiB, four runs then kept 0 to 10 blocks of 15. Shutting the queue too kept 7 to 13, but let a forger cost other nodes blocks. See [past the CPU](../past-the-cpu.md).
 
+A node without peers now also gets [one more worker](../least-memory.md) than its limit has room for. That did not help here: with 200 ms slots, 256 MiB is within 5 MiB of the least.
+Three runs kept 0, 14 and 1 blocks of 15 on three workers, against 11, 0 and 11 on two.
+
 **What is left.** The sieve holds half of a ring of 2,048 cells, and the workers' batches a quarter, so 0.3 ms are left for a stall. With `owners = 1`, the sockets overflow within 20 ms, before the flood is known as one.
 
 **A fix to try.** Give the ring 12 MiB before the limit goes to other parts, or copy parked packets out of a small ring. The second kept 9 and 10 blocks against 6 and 9, but its 10 MB have no budget.

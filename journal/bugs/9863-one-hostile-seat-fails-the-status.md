@@ -15,4 +15,7 @@ Found by a model that read the code.
 Such a seat no longer hides another seat's missing ancestor, from the status or from a spare's search: the node keeps one for each seat, and names first one that several keys build on.
 `a_seat_whose_one_key_builds_on_its_own_unseen_block_hides_no_other_seats_hole` tests that.
 
-**A fix to try.** Ask peers whether they have the block.
+**A fix to try.** Ask peers whether they have the block. That helps little: the node already fetches it if one has, and a standalone node has nobody to ask.
+A block that a lone key withheld and one that was lost on the way look alike. To drop the warning would hide the loss, and to raise the alert would let one key page every operator.
+
+**Test.** `one_keys_seat_hides_a_loss.py` shows the missing alert.

@@ -9,15 +9,16 @@ use std::io::{Read, Write};
 use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use keelway_fragment::Fragment;
+use keelway_fragment::{Fragment, SetKey};
 use nix::sched::{CloneFlags, unshare};
 use parking_lot::{Condvar, Mutex};
 
+use crate::faults::DIES_AFTER;
 use crate::{CHAIN_VERSION, Layout};
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 1, 0);
@@ -71,6 +72,12 @@ struct Downlink {
 pub struct Links {
     layout: Arc<Layout>,
     downlinks: Vec<Downlink>,
+    /// When the rack's uplink has carried all that it was given.
+    rack_free_at: Mutex<Instant>,
+    /// The sets after which their leaders die.
+    last_sets: Vec<SetKey>,
+    /// By node.
+    dies_at: Vec<OnceLock<Instant>>,
     /// The fragments that have reached any node.
     pub fragments: AtomicU64,
     /// The IP bytes that the nodes have sent, lost or not.
@@ -81,10 +88,25 @@ pub struct Links {
 
 impl Links {
     /// Carries packets between these devices until the process ends.
-    pub fn start(layout: Arc<Layout>, devices: Vec<File>) -> anyhow::Result<Arc<Self>> {
+    pub fn start(
+        layout: Arc<Layout>,
+        devices: Vec<File>,
+        last_sets: Vec<SetKey>,
+    ) -> anyhow::Result<Arc<Self>> {
         let downlinks = devices.iter().map(|_| Downlink::default()).collect();
         let (fragments, sent_bytes, handed_over) = Default::default();
-        let links = Arc::new(Self { layout, downlinks, fragments, sent_bytes, handed_over });
+        let (rack_free_at, dies_at) =
+            (Mutex::new(Instant::now()), devices.iter().map(|_| OnceLock::new()).collect());
+        let links = Arc::new(Self {
+            layout,
+            downlinks,
+            rack_free_at,
+            last_sets,
+            dies_at,
+            fragments,
+            sent_bytes,
+            handed_over,
+        });
         for (node, device) in devices.into_iter().enumerate() {
             let (up, down, copy) = (links.clone(), links.clone(), device.try_clone()?);
             std::thread::spawn(move || up.take_from(node, copy));
@@ -94,28 +116,40 @@ impl Links {
     }
 
     fn take_from(&self, node: usize, mut device: File) {
-        let (from, mut buffer, mut free_at) = (&self.layout.nodes[node], [0; 1500], Instant::now());
+        let (mut buffer, own_free_at) = ([0; 1500], Mutex::new(Instant::now()));
         while let Ok(length) = device.read(&mut buffer) {
             let (packet, now) = (&buffer[..length], Instant::now());
             let to = u32::from_be_bytes([16, 17, 18, 19].map(|at| buffer[at]));
             let to = to.wrapping_sub(FIRST_ADDRESS.to_bits()) as usize;
             let datagram = packet.get(HEADER_BYTES..).filter(|_| buffer[9] == UDP);
             let fragment = datagram.and_then(|it| Fragment::parse(it, CHAIN_VERSION).ok());
+            let block =
+                fragment.map(|it| it.slot().wrapping_sub(self.layout.first_slot()) as usize);
+            if block.and_then(|it| self.layout.leaders.get(it)) == Some(&node)
+                && fragment.is_some_and(|it| self.last_sets.contains(&it.key()))
+            {
+                self.dies_at[node].get_or_init(|| now + DIES_AFTER);
+            }
+            let (uplink, mbit) = self.layout.uplink(node, to);
+            let mut free_at = uplink.map_or(&self.rack_free_at, |_| &own_free_at).lock();
             if buffer[0] >> 4 != 4
                 || to >= self.downlinks.len()
-                || fragment.is_some_and(|it| self.layout.is_withheld(node, to, it.slot()))
-                || free_at > now + UPLINK_QUEUE
+                || [node, to].iter().any(|&it| self.dies_at[it].get().is_some_and(|&at| at <= now))
+                || block.is_some_and(|it| self.layout.is_withheld(node, to, it))
+                || *free_at > now + UPLINK_QUEUE
             {
                 continue;
             }
             self.sent_bytes.fetch_add(length as u64, Relaxed);
             let bits = (length + FRAME_BYTES) as u64 * 8;
-            free_at = free_at.max(now) + Duration::from_nanos(bits * 1000 / from.upload_mbit);
-            if rand::random_bool(self.layout.loss_percent / 100.0) {
+            let left_at = now.max(*free_at) + Duration::from_nanos(bits * 1000 / mbit);
+            *free_at = left_at;
+            drop(free_at);
+            if rand::random_bool(self.layout.loss_percent(node, to, block) / 100.0) {
                 continue;
             }
-            self.fragments.fetch_add(fragment.is_some().into(), Relaxed);
-            let (at, downlink) = (free_at + self.layout.delay(node, to), &self.downlinks[to]);
+            self.fragments.fetch_add(block.is_some().into(), Relaxed);
+            let (at, downlink) = (left_at + self.layout.delay(node, to), &self.downlinks[to]);
             let mut packets = downlink.packets.lock();
             if packets.peek().is_none_or(|first| at + TICK < first.0.0) {
                 downlink.changed.notify_one();

@@ -5,6 +5,7 @@
 //! keelway-spread cluster.json target/release/keelway
 //! ```
 
+mod faults;
 mod links;
 
 use std::collections::HashMap;
@@ -18,11 +19,12 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use keelway_client::{Client, Kind, Start};
-use keelway_fragment::{BlockEncoder, BlockPlan, Root, Schedule, Shape};
+use keelway_fragment::{BlockEncoder, BlockPlan, Fragment, Root, Schedule, Shape};
 use keelway_signature::Keypair;
 use serde_json::{Value, json};
 use tokio::time::{sleep_until, timeout_at};
 
+use crate::faults::Faults;
 use crate::links::Links;
 
 const CHAIN_VERSION: u16 = 4242;
@@ -48,6 +50,11 @@ struct Options {
     /// Where the logs go
     #[arg(long, default_value = "/dev/shm")]
     dir: PathBuf,
+    /// Submit each block at its slot's start, and not evenly over the slot
+    #[arg(long)]
+    at_once: bool,
+    #[command(flatten)]
+    faults: Faults,
 }
 
 #[derive(serde::Deserialize)]
@@ -63,6 +70,8 @@ struct Layout {
     loss_percent: f64,
     /// Whether the faulty nodes still send to the leader.
     faulty_echo: bool,
+    #[serde(skip)]
+    faults: Faults,
 }
 
 #[derive(serde::Deserialize)]
@@ -88,12 +97,15 @@ impl Layout {
         self.round() * (block / self.proposers) as u32
     }
 
-    fn is_withheld(&self, from: usize, to: usize, slot: u64) -> bool {
-        let leader = self.leaders.get(slot.wrapping_sub(self.first_slot()) as usize);
-        self.nodes[from].withholds && !(self.faulty_echo && leader == Some(&to))
+    fn is_withheld(&self, from: usize, to: usize, block: usize) -> bool {
+        let is_echo = self.faulty_echo && self.leaders.get(block) == Some(&to);
+        self.nodes[from].withholds && self.counts_block(block) && !is_echo
     }
 
     fn delay(&self, from: usize, to: usize) -> Duration {
+        if self.is_inside_rack(from, to) {
+            return Duration::ZERO;
+        }
         Duration::from_secs_f64(self.delays_ms[self.nodes[from].place][self.nodes[to].place] / 1e3)
     }
 }
@@ -155,7 +167,7 @@ fn sign(layout: &Layout, keys: &[Keypair]) -> Vec<Block> {
     layout.leaders.iter().enumerate().map(block).collect()
 }
 
-/// Submits the sets evenly over the slot, and returns when it sent the last.
+/// Submits the sets evenly over `length`, and returns when it sent the last.
 async fn lead(
     client: Client,
     sets: Vec<Vec<Bytes>>,
@@ -193,7 +205,8 @@ fn percentiles(mut times: Vec<f64>) -> Value {
 
 /// `spread_ms` is by slot and node, and counts from the slot's `last_send_ms`.
 fn report(layout: &Layout, last_send_ms: &[f64], spread_ms: &[Vec<f64>]) -> Value {
-    let honest = || (0..layout.nodes.len()).filter(|&node| !layout.nodes[node].withholds);
+    let honest = || (0..layout.nodes.len()).filter(|&node| layout.counts_node(node));
+    let blocks = || (0..spread_ms.len()).filter(|&block| layout.counts_block(block));
     let excess = |slot: usize, node: usize| {
         spread_ms[slot][node] - layout.delay(layout.leaders[slot], node).as_secs_f64() * 1e3
     };
@@ -207,7 +220,7 @@ fn report(layout: &Layout, last_send_ms: &[f64], spread_ms: &[Vec<f64>]) -> Valu
     let of_slot = |slot| {
         honest().filter(move |&it| it != layout.leaders[slot]).map(move |it| excess(slot, it))
     };
-    let all = Vec::from_iter((0..spread_ms.len()).flat_map(of_slot));
+    let all = Vec::from_iter(blocks().flat_map(of_slot));
     let next = layout.leaders.iter().zip(&layout.leaders[layout.proposers..]);
     let turns = next.enumerate().filter(|(_, pair)| pair.0 != pair.1);
     let round_excess = |first: usize| {
@@ -222,9 +235,11 @@ fn report(layout: &Layout, last_send_ms: &[f64], spread_ms: &[Vec<f64>]) -> Valu
     };
     json!({
         "missing": all.iter().filter(|ms| ms.is_infinite()).count(),
+        "blocks": blocks().count(),
+        "blocks_that_nobody_got": blocks().filter(|&it| of_slot(it).all(f64::is_infinite)).count(),
         "ms": percentiles(all),
-        "round_ms": percentiles((0..spread_ms.len()).step_by(layout.proposers).map(round_excess).collect()),
-        "quorum_ms": percentiles(spread_ms.iter().map(quorum).collect()),
+        "round_ms": percentiles(blocks().step_by(layout.proposers).map(round_excess).collect()),
+        "quorum_ms": percentiles(blocks().map(|it| quorum(&spread_ms[it])).collect()),
         "next_leader_ms": percentiles(turns.map(|(slot, pair)| excess(slot, *pair.1)).collect()),
     })
 }
@@ -232,7 +247,9 @@ fn report(layout: &Layout, last_send_ms: &[f64], spread_ms: &[Vec<f64>]) -> Valu
 #[tokio::main(worker_threads = 4)]
 async fn main() -> anyhow::Result<()> {
     let options = Options::parse();
-    let layout: Arc<Layout> = Arc::new(serde_json::from_slice(&std::fs::read(&options.layout)?)?);
+    let mut layout: Layout = serde_json::from_slice(&std::fs::read(&options.layout)?)?;
+    layout.set_faults(options.faults);
+    let layout = Arc::new(layout);
     let temporary = tempfile::tempdir_in(&options.dir)?;
     let (folder, keys) =
         (temporary.path(), Vec::from_iter(layout.nodes.iter().map(|_| Keypair::generate())));
@@ -273,7 +290,11 @@ async fn main() -> anyhow::Result<()> {
         start_node(node, node_command(&program.canonicalize()?, folder, node, &chain))
     });
     let (_nodes, devices): (Vec<_>, Vec<_>) = started.collect::<anyhow::Result<_>>()?;
-    let links = Links::start(layout.clone(), devices)?;
+    let last_set =
+        |sets: &Vec<Vec<Bytes>>| Some(Fragment::parse(&sets.last()?[0], CHAIN_VERSION).ok()?.key());
+    let last_blocks = (0..blocks.len()).filter(|&it| layout.is_last(it));
+    let last_sets = last_blocks.filter_map(|it| last_set(&blocks[it])).collect();
+    let links = Links::start(layout.clone(), devices, last_sets)?;
     let clients =
         Vec::from_iter((0..keys.len()).map(|it| Client::for_data_dir(folder.join(it.to_string()))));
     sleep_until((start - READY_BEFORE).into()).await;
@@ -285,9 +306,10 @@ async fn main() -> anyhow::Result<()> {
     let fragments: usize = blocks.iter().flatten().map(Vec::len).sum();
     let consumers =
         Vec::from_iter(clients.iter().map(|it| tokio::spawn(consume(it.clone(), count, end))));
+    let length = if options.at_once { Duration::ZERO } else { layout.round() };
     let leaders = blocks.into_iter().enumerate().map(|(slot, sets)| {
         let client = clients[layout.leaders[slot]].clone();
-        tokio::spawn(lead(client, sets, start + layout.start_of(slot), layout.round()))
+        tokio::spawn(lead(client, sets, start + layout.start_of(slot), length))
     });
     let bytes_before = links.sent_bytes.load(Relaxed);
     let (mut sent_at, mut came) = (Vec::new(), Vec::new());

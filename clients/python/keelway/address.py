@@ -57,11 +57,13 @@ class RemoteAddress:
         if token_file:
             bearer = grpc.access_token_call_credentials(read_token(token_file))
             self._credentials = grpc.composite_channel_credentials(self._credentials, bearer)
+        # A proxy would get a plain call's token.
+        self._options = [OWN_CONNECTION, *KEEP_ALIVE, ("grpc.enable_http_proxy", int(is_tls))]
 
     def connect(self) -> grpc.Channel:
         # With the scheme, a host that is called `unix` or `dns` is still a host.
         target = f"dns:///{self._target}"
-        return grpc.secure_channel(target, self._credentials, [OWN_CONNECTION, *KEEP_ALIVE])
+        return grpc.secure_channel(target, self._credentials, self._options)
 
 
 Address = LocalAddress | RemoteAddress

@@ -20,6 +20,8 @@ from keelway.upload import Draft, Upload
 TURN_WAIT_MS = 1000
 # After so long, a block's other nodes are asked whether one has taken over.
 FAILOVER_SECONDS = 2
+# grpcio takes an endless timeout for one that has passed.
+LONGEST_CALL_SECONDS = 86_400
 ROOT_BYTES = 32
 MOST_BLOCK_BYTES = 63_109_120
 
@@ -176,9 +178,10 @@ class Leader:
         if draft.is_dropped:
             raise KeelwayError("closed", "the block was given up")
         upload, may_sign, id = Upload(draft), False, b""
+        seconds = min(deadline - time.monotonic(), LONGEST_CALL_SECONDS)
         try:
             with self._client.stub(node) as stub:
-                for reply in stub.Produce(upload.requests(begin), deadline - time.monotonic()):
+                for reply in stub.Produce(upload.requests(begin), seconds):
                     accepted = reply.accepted
                     if accepted.attempt:
                         note.claim(

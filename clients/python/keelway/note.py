@@ -1,4 +1,4 @@
-"""The durable note of the slots that a key has signed for. docs/leading.md has its format."""
+"""The durable note of the slots that a key has signed for. See docs/file-formats.md."""
 
 import os
 import re

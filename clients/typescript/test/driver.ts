@@ -71,9 +71,10 @@ const jobs: Record<string, () => Promise<void>> = {
       id: Buffer.from(job.parent[1], "hex"),
     };
     const whole = job.file && readFileSync(job.file);
+    const limit = job.waits_for_ever ? { timeoutMs: Infinity } : {};
     for (const slot of job.slots.map(BigInt)) {
       const began = performance.now();
-      parent = { slot, id: await leader.produce(slot, parent, whole ?? batchesOfInput()) };
+      parent = { slot, id: await leader.produce(slot, parent, whole ?? batchesOfInput(), limit) };
       say("produced", { id: hex(parent.id), ms: performance.now() - began });
     }
   },

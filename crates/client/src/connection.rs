@@ -23,7 +23,7 @@ pub(crate) struct Connection {
     /// `None` once it has ended. Its call then gives what has come, and an error.
     http2: Option<h2::client::Connection<Socket>>,
     has_read: Arc<AtomicBool>,
-    /// `None` on a Unix socket, which can't die without a word.
+    /// `None` on a Unix socket, which can't die unnoticed.
     keep_alive: Option<KeepAlive>,
     /// When bytes other than a pong last came. The call clears it at the end of each message.
     pub last_read: Option<Instant>,

@@ -1,4 +1,4 @@
-//! Finds out that a connection to a remote node has died without a word.
+//! Finds out that a connection to a remote node has died silently.
 //!
 //! TCP's own keep-alive ends at a proxy, and does not run while bytes are unacknowledged.
 

@@ -1,4 +1,4 @@
-//! The host's durable note of the slots that it has begun to sign. docs/leading.md has the format, which the
+//! The host's durable note of the slots that it has begun to sign. docs/file-formats.md has the format, which the
 //! clients in other languages share.
 
 use std::fs::{self, DirBuilder, File};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use keelway_log::{BLOCK_BYTES, Blocks, Disk};
+use keelway_log::{Disk, state_file};
 use keelway_proto::SetEpochRequest;
 use prost::Message;
 use twox_hash::XxHash3_64;
@@ -42,20 +42,12 @@ pub struct Content {
 pub fn write(disk: &dyn Disk, name: &str, content: &Content) -> io::Result<()> {
     let body = content.encode_to_vec();
     let head = [XxHash3_64::oneshot(&body), body.len() as u64].map(u64::to_le_bytes);
-    let mut bytes = [head.as_flattened(), &body].concat();
-    bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
-    let file = disk.open_or_create(UNFINISHED)?;
-    file.truncate(0)
-        .and_then(|()| file.write_durably(0, &Blocks::holding(&bytes)))
-        .and_then(|()| disk.rename(UNFINISHED, name))
-        .inspect_err(|_| _ = disk.remove(UNFINISHED))?;
-    disk.sync_folder()
+    state_file::replace_by_way_of(disk, name, UNFINISHED, [head.as_flattened(), &body].concat())
+        .inspect_err(|_| _ = disk.remove(UNFINISHED))
 }
 
 pub fn read(disk: &dyn Disk, name: &str) -> io::Result<Content> {
-    let file = disk.open(name)?;
-    let size = (file.size()? as usize).min(MOST_BYTES);
-    let bytes = file.read(0, size.next_multiple_of(BLOCK_BYTES))?;
+    let bytes = state_file::read(disk, name, MOST_BYTES)?;
     let sound_body = || {
         let (checksum, rest) = bytes.split_first_chunk()?;
         let (length, rest) = rest.split_first_chunk()?;

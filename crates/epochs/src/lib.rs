@@ -3,6 +3,9 @@
 //! Each is one file in the data folder's `epochs/`. [`Epochs`] is what those files hold, as a value.
 //! [`Epochs::plan`] checks a new epoch against it, and [`Addition::store`] makes that epoch durable.
 //! Stakes are needed once in an epoch, so they stay on the disk until [`Epoch::read`].
+//!
+//! A start [loads](Epochs::load) the folder, and leaves out any bad file, since its source can give it again. A crash
+//! during a store leaves all of the epoch or none of it.
 
 mod epoch;
 mod file;

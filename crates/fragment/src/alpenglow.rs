@@ -1,7 +1,7 @@
 //! What Solana's Alpenglow reads from a block's bytes: its parent and its id.
 //!
 //! A block begins with a *header* that names its parent. An `UpdateParent` marker may later name an older one,
-//! and voids the bytes before it. The id is a Merkle root over every set's root and the final parent.
+//! and voids the bytes before it, which then need not even have a header. The id is a Merkle root over every set's root and the final parent.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
@@ -9,7 +9,7 @@ use sha2::{Digest, Sha256};
 use crate::merkle::{Node, cut, hash_pairs};
 use crate::{Root, WholeSet};
 
-/// Twice what Solana allows. A block with more sets is taken for one without a header.
+/// Twice what Solana allows. A block with more sets is taken for one without markers.
 pub const MOST_SETS: usize = 2048;
 
 /// A batch of no entries is a marker. This is that count, and the marker's version.
@@ -66,18 +66,24 @@ pub struct Edges {
 }
 
 impl Edges {
-    /// A marker that names no earlier slot is left out, so that parents never form a loop.
+    /// Solana sees only a marker that lies wholly in the set's first fragment. One that names no earlier slot
+    /// is left out too, so that parents never form a loop.
     pub fn of(set: &WholeSet) -> Self {
         let slot = set.key().slot;
-        let marker = Marker::parse(&set.payload()).filter(|marker| {
+        let marker = Marker::parse(set.first_payload()).filter(|marker| {
             let (Marker::Header(parent) | Marker::UpdateParent(parent)) = marker;
             parent.slot < slot.max(1)
         });
         Self { marker, ends_batch: set.ends_batch() }
     }
+
+    /// Whether the set begins with a header.
+    pub fn has_header(self) -> bool {
+        matches!(self.marker, Some(Marker::Header(_)))
+    }
 }
 
-/// What a whole block with a header has beside its usual id. The Borsh encoding is stored.
+/// What a whole block with a header or an `UpdateParent` has beside its usual id. The Borsh encoding is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Alpenglow {
     /// The id that validators vote on.
@@ -108,7 +114,7 @@ impl Alpenglow {
 /// Works out a block's parent and id from its sets, in index order.
 #[derive(Debug, Default)]
 pub struct Naming {
-    /// `None` if the block has no header.
+    /// `None` until a marker names it.
     parent: Option<Parent>,
     roots: Vec<Node>,
     bytes: u32,
@@ -123,20 +129,17 @@ impl Naming {
         match edges.marker {
             Some(Marker::Header(parent)) if index == 0 => self.parent = Some(parent),
             Some(Marker::UpdateParent(parent))
-                if self.has_header() && self.is_between_batches && self.void_below == 0 =>
+                if self.is_between_batches && self.void_below == 0 =>
             {
                 (self.parent, self.void_below, self.void_bytes) = (Some(parent), index, self.bytes);
             }
             _ => {}
         }
-        self.parent.take_if(|_| self.roots.len() == MOST_SETS);
-        self.roots.extend(self.parent.map(|_| cut(root)));
+        match self.roots.len() {
+            MOST_SETS => self.parent = None,
+            _ => self.roots.push(cut(root)),
+        }
         (self.bytes, self.is_between_batches) = (self.bytes + bytes, edges.ends_batch);
-    }
-
-    /// Whether the sets so far begin with a header.
-    pub fn has_header(&self) -> bool {
-        self.parent.is_some()
     }
 
     /// The data index of the `UpdateParent` so far, and the slot that it names.
@@ -144,7 +147,7 @@ impl Naming {
         self.parent.filter(|_| self.void_below > 0).map(|parent| (self.void_below, parent.slot))
     }
 
-    /// The parent's slot and the ids, once every set has been pushed. `None` if the block has no header.
+    /// The parent's slot and the ids, once every set has been pushed. `None` if no marker names a parent.
     pub fn finish(&self) -> Option<(u64, Alpenglow)> {
         let Parent { slot, id: parent_id } = self.parent?;
         let sets = (self.roots.len() as u32).to_le_bytes();

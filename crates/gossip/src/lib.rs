@@ -8,6 +8,10 @@
 //! them for whatever repair's [`View`](keelway_repair::View) lacks. Their answers are checked like any packet.
 //!
 //! [`Gossip`] does no I/O, and [`net`] runs it on sockets. See journal/solana-gossip.md.
+//!
+//! The driver gives it the RPC's [list of nodes](Gossip::take_nodes) and each packet that comes. It calls
+//! [`Gossip::tend`] several times a second and [`Gossip::repair`] more often, and sends what is in the
+//! [outbox](Gossip::outbox). The node's key must be no validator's, or that validator would stop.
 
 mod directory;
 pub mod net;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use keelway_backoff::Backoff;
 use keelway_fragment::Positions;
 use keelway_repair::SlotView;
 use keelway_signature::PublicKey;
@@ -72,8 +73,8 @@ impl Rounds {
         let Some((_, round_trip)) = self.asked else { return self.since + wait };
         let timeout = round_trip * 3 / 2 + ANSWER_SLACK;
         let longest = if slot.is_owed { LONGEST_PAUSE_IF_OWED } else { LONGEST_PAUSE };
-        let pause = timeout * (1 << (self.misses.saturating_sub(1) / 2).min(16));
-        self.since + pause.min(longest).max(timeout)
+        let pause = Backoff { first: timeout, longest }.nth(self.misses.saturating_sub(1) / 2);
+        self.since + pause.max(timeout)
     }
 
     fn send(&mut self, wants: &[Want], sender: &mut impl Sender, now: Duration) {

@@ -1,5 +1,5 @@
 //! A toy validator beside a node. It hands the node its epochs and tip, leads its own slots, and prints
-//! every block. With it, a node needs no file but its key. See docs/joining.md.
+//! every block. With it, a node needs no file but its key. See docs/epochs.md.
 //!
 //! `cargo run --example epoch_host -- DATA_DIR KEYPAIR GENESIS_UNIX_MS IDENTITY[@FIRST_EPOCH..END]...`
 

@@ -1,5 +1,6 @@
-//! A whole validator for a chain from `keelway chain new`. It leads each of its slots on the newest block of that
-//! seat that it has replayed, and prints every block. See docs/own-chain.md.
+//! Keeps blocks coming on a chain from `keelway chain new`, with any number of proposers. It leads each of its slots
+//! on the newest block of that seat that it has replayed, and prints every block. It keeps no state, so it has no
+//! root to give the node. `longest_chain.rs` shows that part of a validator.
 //!
 //! `cargo run --example validator -- DATA_DIR KEYPAIR`
 

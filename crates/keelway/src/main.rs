@@ -1,4 +1,8 @@
-//! The `keelway` command.
+//! The `keelway` command. Each subcommand has a module in `commands`, with its arguments and its `run`.
+//!
+//! `keelway run` wraps [`keelway_node`] in a process, and adds the signals and the log lines that a library must leave
+//! to its host. Commands that talk to a running node use [`keelway_client`], as any other program would.
+//! An error goes up to `main`, which prints it and picks the exit code.
 
 // They panic on a closed output.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
@@ -19,7 +23,7 @@ const OUTPUT_CLOSED: u8 = 141;
 #[derive(Parser)]
 #[command(name = "keelway", version, about)]
 #[command(
-    after_help = "Exit codes: 0 success, 1 a check failed or the node is away, 2 bad usage or input."
+    after_help = "Exit codes: 0 for success, 1 if a check failed or the node is unavailable, 2 for bad usage or input."
 )]
 struct Cli {
     #[command(subcommand)]

@@ -235,6 +235,11 @@ async fn assert_joined_member_opens(name: &str, addresses: [u8; 2]) {
     assert_undamaged(&frozen.folder);
 }
 
+#[tokio::test]
+async fn a_folder_of_6c29d806_opens_whole_and_each_cursor_resumes_exactly() {
+    Frozen::open("6c29d806.tar.xz", 14).await.assert_whole();
+}
+
 /// Bug 3040. The folder is what `replaced_torn_sets_after_upgrade.py` has before its upgrade.
 #[tokio::test]
 async fn torn_sets_that_6c29d806_replaced_do_not_pass_for_damage() {
@@ -269,6 +274,11 @@ async fn a_checkpoint_of_0_6_0_with_overflow_lists_and_a_page_of_holes_opens() {
     let frozen = Frozen::open("0.6.0-crowded.tar.xz", 3).await;
     frozen.assert_plain_cursors_resume("plain.jsonl");
     assert_undamaged(&frozen.folder);
+}
+
+#[tokio::test]
+async fn each_cursor_of_0_4_0_resumes_exactly() {
+    Frozen::open("0.4.0-forged.tar.xz", 15).await.assert_plain_cursors_resume("plain.jsonl");
 }
 
 #[tokio::test]

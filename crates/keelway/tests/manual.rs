@@ -59,6 +59,22 @@ fn the_table_of_outcomes_has_every_outcome() {
     assert_eq!(names("metrics.md", "Outcome"), all);
 }
 
+#[test]
+fn the_tables_of_alerts_have_every_alert() {
+    let rules = fs::read_to_string(root().join("monitoring/alerts.yml")).unwrap();
+    let all = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: "));
+    assert_eq!(names("metrics.md", "Alert"), all.map(String::from).collect());
+}
+
+#[test]
+fn every_panel_of_the_dashboard_says_what_it_shows() {
+    let file = fs::read(root().join("monitoring/dashboard.json")).unwrap();
+    let dashboard: serde_json::Value = serde_json::from_slice(&file).unwrap();
+    for panel in dashboard["panels"].as_array().unwrap() {
+        assert!(panel["description"].is_string(), "{}", panel["title"]);
+    }
+}
+
 /// A gauge is left out until it has a value, so the node has a delegation, a peer, a block and a consumer.
 #[tokio::test]
 async fn the_tables_of_metrics_have_every_series() {

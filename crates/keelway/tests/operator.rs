@@ -64,7 +64,8 @@ fn init_sizes_the_log_to_the_disk_and_doctor_says_what_outage_it_covers() {
     let (limit, free) = (limit_of("sized", &[]), disk.f_bavail * disk.f_frsize);
     assert!((free / 5..free / 5 * 3).contains(&limit), "{limit} of {free}");
 
-    let (_, finding) = doctor(&folder, &["--log-limit=200MiB"], "disk_room");
+    // Half of this holds a second of full load's 100 MB/s, with a tenth more for the log's overhead.
+    let (_, finding) = doctor(&folder, &["--log-limit=220MiB"], "disk_room");
     assert!(finding["detail"].as_str().unwrap().contains("an outage of 1.0 s"), "{finding}");
 }
 
@@ -89,6 +90,7 @@ fn doctor_gives_the_fix_for_each_mistake() {
     for (flag, name, fix) in [
         (listen.as_str(), "ports", "change listen"),
         ("--peers=peers", "peers", &identity),
+        ("--peers=peers", "peers", "the right keypair file"),
         ("--log-limit=900TiB", "disk_room", "set log-limit"),
         ("--data-dir=peers/data", "sync_latency", "set data-dir"),
         ("--identity=/home/sol/identity.json", "service", "/etc/keelway"),

@@ -77,6 +77,27 @@ async fn four_validators_lead_their_own_files_with_three_commands_each() {
     assert_eq!(status.conflicts.values().sum::<u64>(), 0);
 }
 
+/// Bug 10401.
+#[test]
+fn the_commands_that_read_a_data_folder_know_the_leaders_of_a_rotation() {
+    let top = tempfile::tempdir().unwrap();
+    let new = format!("chain new chain --member {} --owners 1", own_address(12));
+    assert!(run(top.path(), &new).status.success());
+    let machine = top.path().join("chain/1");
+    let said = |words: &str| {
+        let output = run(&machine, &format!("{words} --config keelway.toml"));
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let node = start(&machine, "run --config keelway.toml");
+    let led = said("submit peers.txt --next --identity identity.json");
+    drop(node);
+
+    let key = Keypair::read(machine.join("identity.json")).unwrap().public().to_string();
+    assert!(said(&format!("slot {}", led.split(':').next().unwrap())).contains(&key));
+    assert!(said("log verify").contains("Signatures are good on 1 sets"));
+}
+
 #[tokio::test]
 async fn the_example_validators_replay_each_others_blocks_on_a_chain_that_is_years_old() {
     let top = tempfile::tempdir().unwrap();

@@ -1,4 +1,4 @@
-//! The quick start's stand-in validator, against a node that `init` set up.
+//! The stand-in validator, `keelway testnet lead`, against a node that `init` set up.
 
 mod support;
 

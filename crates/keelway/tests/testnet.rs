@@ -82,6 +82,15 @@ fn members_and_observers_join_by_records_and_outlast_withholders_and_a_change_of
 }
 
 #[test]
+fn an_epoch_takes_a_cluster_from_one_proposer_to_four_seats() {
+    let summary = run(
+        "--nodes 4 --seconds 4 --slot-ms 100 --proposers 4 --slot-change 2 --lies --block-bytes 60kB",
+        0,
+    );
+    assert_eq!(summary["blocks_complete"], (10 + 20 * 4) * 4);
+}
+
+#[test]
 fn the_largest_stake_moves_and_misses_nothing() {
     let summary = run("--nodes 4 --seconds 6 --faults move --fault-largest", 0);
     assert_eq!((&summary["faults"], &summary["blocks_complete"]), (&1.into(), &40.into()));

@@ -10,7 +10,7 @@ use keelway_types::Now;
 
 use crate::{Books, Ledger, Previews};
 
-/// Every commit is padded to whole blocks and has a witness. At full load, this makes that 1% of its bytes.
+/// Every commit is padded to whole blocks and has a copy. At full load, this makes that 1% of its bytes.
 const COMMIT_GAP: Duration = Duration::from_millis(5);
 /// Early followers get their ranges after at most this much of a backlog.
 const STEP_BYTES: usize = 256 << 10;

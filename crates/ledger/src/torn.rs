@@ -7,15 +7,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelway_backoff::Backoff;
 use keelway_fragment::{SetKey, WholeSet};
 use keelway_log::{Entry, Log, LogReader, Position};
 use keelway_types::{Claim, Record, SlotSet};
 
 use crate::decode_record;
 
-/// A bad sector takes long to read, so the pauses between tries grow up to this.
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
-const FIRST_PAUSE: Duration = Duration::from_millis(200);
+/// A bad sector takes long to read, so the pauses between tries grow.
+const PAUSE: Backoff = Backoff::from_millis(200, 30_000);
 /// Once the pause is this long, the fault is no passing one.
 const LASTING_PAUSE: Duration = Duration::from_millis(800);
 
@@ -66,7 +66,7 @@ impl WriteBacks {
                 torn.iter().any(|it| it.position == position)
                     && !write_back(log, position, *key, image)
             });
-            self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+            self.pause = PAUSE.after(self.pause);
             self.next_try = now + self.pause;
         }
     }

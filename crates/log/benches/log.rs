@@ -58,7 +58,7 @@ fn main() -> Result<(), LogError> {
     let disk = RealDisk::open(&args.folder)?;
     let options = Options::new(1, args.limit_mib << 20);
     let mut log = Log::open(Arc::new(if args.buffered { disk.buffered() } else { disk }), options)?;
-    log.write_witnesses(Syncs::One);
+    log.write_commit_copies(Syncs::One);
     let reader = log.reader();
     println!("opened {} segments in {:.1?}", reader.segments().count(), started.elapsed());
     if let Task::Reopen = args.task {

@@ -7,10 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use crate::commit_copy::{CommitCopy, RingShape};
 use crate::folder::SegmentFile;
 use crate::format::{COMMIT_HEAD_BYTES, Extent, RECORD_HEAD_BYTES, RING_HEAD_BYTES, encode_commit};
 use crate::index::Index;
-use crate::witness::{RingShape, Witness};
 use crate::{BLOCK_BYTES, Blocks, LogError, Position};
 
 /// The lists of a larger commit are not kept for the next.
@@ -22,7 +22,7 @@ pub struct Records {
     pub start: Position,
     /// The records' bytes, heads included.
     pub bytes: usize,
-    /// The ring of witnesses that follows them, if this commit brings one.
+    /// The ring of commit copies that follows them, if this commit brings one.
     pub ring: Option<RingShape>,
     records: Vec<(Position, Range<usize>, Bytes)>,
     metas: Vec<u8>,
@@ -56,7 +56,7 @@ impl Records {
         position
     }
 
-    /// Has the witness leave out the last record's blob.
+    /// Has the commit copy leave out the last record's blob.
     pub fn call_last_replaceable(&mut self) {
         let end = COMMIT_HEAD_BYTES + self.bytes;
         self.replaceable.extend(self.records.last().map(|(_, _, blob)| end - blob.len()..end));
@@ -115,7 +115,7 @@ pub struct Layout {
     pub records: Arc<Records>,
     /// See [`CommitHead::previous`](crate::format::CommitHead::previous).
     pub previous: Extent,
-    /// The offsets of the witness's slot.
+    /// The offsets of the commit copy's slot.
     pub slot: Option<Range<u32>>,
     pub has_one_sync: bool,
 }
@@ -127,19 +127,20 @@ impl Layout {
         encode_commit(secret, records, self.previous, blocks);
         keelway_stamps::submitted(records.start.into());
         let Some(slot) = &self.slot else { return file.write_durably(start, blocks) };
-        let witness = Witness::of(records, blocks, if self.has_one_sync { slot.len() } else { 0 });
-        let stored = witness.encode(secret, file.at(slot.start));
+        let commit_copy =
+            CommitCopy::of(records, blocks, if self.has_one_sync { slot.len() } else { 0 });
+        let stored = commit_copy.encode(secret, file.at(slot.start));
         // Later commits may be in flight with one that brings a ring, and its zeros must not land on their
-        // witnesses. None is while the file grows, and there the zeros give the ring its room on the disk.
+        // commit copies. None is while the file grows, and there the zeros give the ring its room on the disk.
         if let Some(ring) =
-            records.ring.filter(|_| u64::from(witness.commit.end) <= self.file_bytes)
+            records.ring.filter(|_| u64::from(commit_copy.commit.end) <= self.file_bytes)
         {
             blocks.reuse_for(blocks.len() - ring.bytes());
         }
         let own_slot = (slot.start.checked_sub(start))
             .and_then(|at| blocks.get_mut(at as usize..)?.get_mut(..stored.len()));
         match own_slot {
-            _ if !witness.is_copy => {
+            _ if !commit_copy.is_full => {
                 file.write_durably(start, blocks)?;
                 file.write_durably(slot.start, &stored)
             }

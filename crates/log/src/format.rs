@@ -3,7 +3,7 @@
 //! ```text
 //! segment = commit+ index?                 each starts on a block, and is padded with zeros
 //! commit  = commit head, record*           a segment's first record is its checkpoint
-//! record  = record head, meta, blob        one blob is the ring of witnesses
+//! record  = record head, meta, blob        one blob is the ring of commit copies
 //! ```
 //!
 //! Every checksum is seeded with the log's secret and the position of what it covers. So neither
@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use twox_hash::XxHash3_64;
 
 use crate::commit::Records;
-use crate::witness::RingShape;
+use crate::commit_copy::RingShape;
 use crate::{Blocks, Position};
 
 /// The longest meta that a record can have.
@@ -111,7 +111,7 @@ pub enum RecordKind {
     Plain = 0,
     /// A start has found its blob [torn](crate::torn). It may have been restored since.
     Torn = u64::MAX,
-    /// Its blob is padding and then a [ring](crate::witness::Ring), and has no checksum.
+    /// Its blob is padding and then a [ring](crate::commit_copy::Ring), and has no checksum.
     Ring = 0x5555_5555_5555_5555,
 }
 

@@ -1,4 +1,4 @@
-//! The file `receipts` of format 3, which had the job of [witnesses](crate::witness). It is only read,
+//! The file `receipts` of format 3, which had the job of [commit copies](crate::commit_copy). It is only read,
 //! and is removed once a commit of this format is durable.
 //!
 //! It is a ring of blocks, each with the start and end of a commit that was durable. A receipt always holds

@@ -1,11 +1,11 @@
 //! Finds out what a folder holds, and for a writer makes that durable and mends a torn tail.
 //! Readers and writers get the same verdict.
 
+use crate::commit_copy::Ring;
 use crate::folder::{Folder, SegmentFile, list_segments};
 use crate::format::Extent;
 use crate::index::Index;
 use crate::scan::{Scan, stored_index};
-use crate::witness::Ring;
 use crate::{BLOCK_BYTES, Blocks, LogError, Position, receipts};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -74,7 +74,7 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
         // The list is saved before any commit vouches for a torn one.
         once_torn.extend(scan.called_torn.extract_if(.., |it| it.offset() < scan.durable_end));
         torn_blobs.append(&mut scan.called_torn);
-        for offset in scan.stale_witnesses() {
+        for offset in scan.stale_commit_copies() {
             match offset < scan.end {
                 true => mends.push((file.at(offset), vec![0; BLOCK_BYTES].into())),
                 false => stale.push((file.clone(), offset)),
@@ -139,7 +139,7 @@ pub fn recover(folder: &Folder, access: Access) -> Result<Found, LogError> {
             folder.remove(file.segment)?;
             folder.sync()?;
         }
-        // These go first, or a crash in between would leave an erased commit with its witness.
+        // These go first, or a crash in between would leave an erased commit with its copy.
         let end = newest.as_ref().map_or(Position::default(), |newest| newest.file.at(newest.end));
         receipts.erase_from(folder, end)?;
         stale.iter().try_for_each(|(file, offset)| erase_block(file, *offset))?;

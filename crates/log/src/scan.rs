@@ -1,23 +1,23 @@
 //! Walks a segment's commits, and tells a torn tail from damage.
 //!
 //! Each commit's head says how much of the segment was durable when it was written. A faulty commit is
-//! damage if any head in the file, or in a witness, says that it was durable. Otherwise a crash may have torn it, and
+//! damage if any head in the file, or in a commit copy, says that it was durable. Otherwise a crash may have torn it, and
 //! it starts the torn tail, even if later commits that were in flight with it are whole. A commit that has
-//! a witness is never discarded. Nor is one with a block that the drive can't read, which may be whole.
+//! a commit copy is never discarded. Nor is one with a block that the drive can't read, which may be whole.
 //!
-//! Beside a running writer, a witness may be ahead of its commit. The walk then ends before that commit.
+//! Beside a running writer, a commit copy may be ahead of its commit. The walk then ends before that commit.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 
+use crate::commit_copy::{CommitCopy, Ring};
 use crate::folder::SegmentFile;
 use crate::format::{
     COMMIT_HEAD_BYTES, CommitHead, Extent, FOLLOWS_UNSYNCED, RecordHead, RecordKind, SUM_BYTES,
 };
 use crate::index::Index;
-use crate::witness::{Ring, Witness};
 use crate::{BLOCK_BYTES, LogError, Position, receipts};
 
 /// A restart waits for each of these reads in turn, so they are few.
@@ -25,7 +25,7 @@ const CHUNK_BYTES: usize = 4 << 20;
 /// The least that a drive writes at once.
 const SECTOR_BYTES: usize = 512;
 
-/// A faulty commit, as its witness mends it.
+/// A faulty commit, as its copy mends it.
 pub struct PutBack {
     start: u32,
     /// Otherwise only its blobs were faulty.
@@ -59,9 +59,9 @@ pub struct Scan<'a> {
     /// The ring, if one of the walked commits holds one.
     ring: Option<Ring>,
     /// By their offsets.
-    witnesses: BTreeMap<u32, Witness>,
+    commit_copies: BTreeMap<u32, CommitCopy>,
     is_beside_writer: bool,
-    /// Whether faulty commits are put back from their witnesses, and those that were.
+    /// Whether faulty commits are put back from their copies, and those that were.
     puts_back: bool,
     put_back: Vec<PutBack>,
     /// The records of the commit that was last read whose blobs fail their checksums, unless they are called torn.
@@ -70,7 +70,7 @@ pub struct Scan<'a> {
     pub called_torn: Vec<Position>,
     /// Where the commits with a receipt start.
     with_receipt: Vec<u32>,
-    /// Whether the commit that was last read has a witness, a receipt or an unreadable block.
+    /// Whether the commit that was last read has a copy, a receipt or an unreadable block.
     may_be_whole: bool,
 }
 
@@ -160,7 +160,7 @@ impl<'a> Scan<'a> {
             with_bad_blob: Vec::new(),
             unreadable: Vec::new(),
             ring: None,
-            witnesses: BTreeMap::new(),
+            commit_copies: BTreeMap::new(),
             is_beside_writer: false,
             puts_back: false,
             put_back: Vec::new(),
@@ -228,40 +228,42 @@ impl<'a> Scan<'a> {
     /// Walks on to the first faulty commit, and finds the heads from there on.
     fn walk_to_fault(&mut self) -> Result<(), LogError> {
         while self.walk_commit()? {}
-        let knew_witness = self.witness_of(self.end).is_some();
+        let knew_commit_copy = self.commit_copy_of(self.end).is_some();
         self.find_heads()?;
-        // The faulty commit may be the one that holds the ring, which hides its witness until now.
-        match !knew_witness && self.witness_of(self.end).is_some() {
+        // The faulty commit may be the one that holds the ring, which hides its copy until now.
+        match !knew_commit_copy && self.commit_copy_of(self.end).is_some() {
             true => self.walk_to_fault(),
             false => Ok(()),
         }
     }
 
     /// A file that ends within the commit has been cut short, and so has only been rolled back.
-    fn witness_of(&self, start: u32) -> Option<&Witness> {
-        let is_here = |it: &&Witness| u64::from(it.commit.end) <= self.size;
-        self.witnesses.values().find(|it| it.commit.start == start).filter(is_here)
+    fn commit_copy_of(&self, start: u32) -> Option<&CommitCopy> {
+        let is_here = |it: &&CommitCopy| u64::from(it.commit.end) <= self.size;
+        self.commit_copies.values().find(|it| it.commit.start == start).filter(is_here)
     }
 
-    fn note_witness(&mut self, offset: u32, bytes: &[u8]) {
+    fn note_commit_copy(&mut self, offset: u32, bytes: &[u8]) {
         let (secret, segment) = (self.file.folder.secret, self.file.segment);
-        let Some(witness) = Witness::parse(secret, self.file.at(offset), bytes) else { return };
-        if let Some(head) = witness.head(secret, segment)
-            && u64::from(witness.commit.end) <= self.size
+        let Some(commit_copy) = CommitCopy::parse(secret, self.file.at(offset), bytes) else {
+            return;
+        };
+        if let Some(head) = commit_copy.head(secret, segment)
+            && u64::from(commit_copy.commit.end) <= self.size
         {
-            self.durable_end = self.durable_end.max(head.durable_end(witness.commit.start));
+            self.durable_end = self.durable_end.max(head.durable_end(commit_copy.commit.start));
         }
-        self.witnesses.insert(offset, witness);
+        self.commit_copies.insert(offset, commit_copy);
     }
 
-    /// No checksum shows that a witness was misread, since a slot may be empty or torn.
+    /// No checksum shows that a commit copy was misread, since a slot may be empty or torn.
     fn read_ring_again(&mut self) -> Result<(), LogError> {
         let Some(ring) = self.ring else { return Ok(()) };
         let bytes = self.file.read(ring.start, ring.shape.bytes())?;
         let slot_bytes = ring.shape.slot_bytes();
         for (offset, slot) in ring.offsets().step_by(slot_bytes).zip(bytes.chunks(slot_bytes)) {
-            if !self.witnesses.contains_key(&offset) {
-                self.note_witness(offset, slot);
+            if !self.commit_copies.contains_key(&offset) {
+                self.note_commit_copy(offset, slot);
             }
         }
         Ok(())
@@ -270,16 +272,16 @@ impl<'a> Scan<'a> {
     /// The ring, if it is before `end`. Its next slot is the one after the last kept commit's.
     pub fn ring(&self) -> Option<Ring> {
         let mut ring = self.ring.filter(|ring| ring.start < self.end)?;
-        let kept = self.witnesses.iter().filter(|(_, it)| it.commit.start < self.end);
+        let kept = self.commit_copies.iter().filter(|(_, it)| it.commit.start < self.end);
         if let Some((&last, _)) = kept.max_by_key(|(_, it)| it.commit.start) {
             ring.go_on_after(last);
         }
         Some(ring)
     }
 
-    /// The offsets of the witnesses of commits from `end` on. They would speak for whatever is there next.
-    pub fn stale_witnesses(&self) -> impl Iterator<Item = u32> {
-        self.witnesses.iter().filter(|(_, it)| it.commit.start >= self.end).map(|(&at, _)| at)
+    /// The offsets of the copies of commits from `end` on. They would speak for whatever is there next.
+    pub fn stale_commit_copies(&self) -> impl Iterator<Item = u32> {
+        self.commit_copies.iter().filter(|(_, it)| it.commit.start >= self.end).map(|(&at, _)| at)
     }
 
     /// Takes in the commit at `end`, if all its heads and metas are sound. A drive can misread what it
@@ -308,24 +310,25 @@ impl<'a> Scan<'a> {
         Ok(true)
     }
 
-    /// Whether the commit has a witness that is written at the same time, and nothing shows that its write has ended.
+    /// Whether the commit has a copy that is written at the same time, and nothing shows that its write has ended.
     fn may_be_in_flight(&self, start: u32) -> bool {
         self.is_beside_writer
             && start >= self.durable_end
             && !self.with_receipt.contains(&start)
-            && self.witness_of(start).is_some_and(|it| it.is_copy)
+            && self.commit_copy_of(start).is_some_and(|it| it.is_full)
     }
 
-    /// Indexes the faulty commit at `end` from its witness, if that is a copy. Returns where the next one starts.
+    /// Indexes the faulty commit at `end` from its copy, if that is full. Returns where the next one starts.
     fn put_back(&mut self, had_bad_heads: bool) -> Result<Option<u32>, LogError> {
         let (file, start) = (self.file, self.end);
-        let copy = self.witness_of(start).filter(|it| self.puts_back && it.is_copy);
-        let Some(witness) = copy.cloned() else { return Ok(None) };
-        let len = witness.commit.len();
+        let copy = self.commit_copy_of(start).filter(|it| self.puts_back && it.is_full);
+        let Some(commit_copy) = copy.cloned() else { return Ok(None) };
+        let len = commit_copy.commit.len();
         let stored = self.bytes(start, len)?;
         // What the drive can't read now may be whole, and must not be overwritten.
         let is_unreadable = |&at: &u32| {
-            witness.commit.contains(&at) && self.ring.is_none_or(|it| !it.offsets().contains(&at))
+            commit_copy.commit.contains(&at)
+                && self.ring.is_none_or(|it| !it.offsets().contains(&at))
         };
         let Some(stored) = stored.get(..len).filter(|_| !self.unreadable.iter().any(is_unreadable))
         else {
@@ -333,7 +336,7 @@ impl<'a> Scan<'a> {
         };
         let mut commit = stored.to_vec();
         self.index.truncate(start);
-        let walked = witness.copy_to(&mut commit).and_then(|()| {
+        let walked = commit_copy.copy_to(&mut commit).and_then(|()| {
             let head = CommitHead::parse(file.folder.secret, file.at(start), &commit)?;
             self.durable_end = self.durable_end.max(head.durable_end(start));
             self.walk_records(&head, commit.get(..head.len as usize)?)
@@ -352,7 +355,7 @@ impl<'a> Scan<'a> {
                 .collect(),
             torn: self.bad_blobs.iter().map(|&at| file.at(at)).collect(),
         });
-        Ok(Some(witness.commit.end))
+        Ok(Some(commit_copy.commit.end))
     }
 
     /// Indexes the commit at `end`. Returns where the next one starts, and whether its blobs are sound.
@@ -368,7 +371,7 @@ impl<'a> Scan<'a> {
             Some((next, self.walk_records(&head, bytes.get(..head.len as usize)?)?))
         });
         self.may_be_whole = self.with_receipt.contains(&start)
-            || self.witness_of(start).is_some()
+            || self.commit_copy_of(start).is_some()
             || self.unreadable.iter().any(|at| blocks.contains(at));
         Ok(walked)
     }
@@ -388,7 +391,7 @@ impl<'a> Scan<'a> {
                 let shape = borsh::from_slice(record.meta).ok()?;
                 let ring = *self.ring.insert(Ring::ending_at(self.end + done as u32, shape)?);
                 for offset in ring.offsets().step_by(shape.slot_bytes()) {
-                    self.note_witness(
+                    self.note_commit_copy(
                         offset,
                         commit.get(offset.checked_sub(self.end)? as usize..)?,
                     );
@@ -420,9 +423,9 @@ impl<'a> Scan<'a> {
                 self.torn_heads.push(offset);
             }
             let block = self.bytes(offset, COMMIT_HEAD_BYTES)?;
-            if let Some(len) = Witness::stated_len(self.file.folder.secret, &block) {
+            if let Some(len) = CommitCopy::stated_len(self.file.folder.secret, &block) {
                 let bytes = self.bytes(offset, len)?;
-                self.note_witness(offset, &bytes);
+                self.note_commit_copy(offset, &bytes);
             }
         }
         Ok(())

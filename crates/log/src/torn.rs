@@ -1,4 +1,4 @@
-//! Torn blobs: those that a start found faulty when it put a commit back from its witness.
+//! Torn blobs: those that a start found faulty when it put a commit back from its copy.
 //!
 //! Their records stay, and reading such a blob gives [`LogError::Torn`] until someone
 //! [restores](LogReader::restore) it. The file `torn` lists them for later starts, and is written before any commit
@@ -12,9 +12,9 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use crate::commit_copy::KEPT_BLOB_BYTES;
 use crate::folder::{Folder, read_twice};
 use crate::format::{RECORD_HEAD_BYTES, RecordHead};
-use crate::witness::KEPT_BLOB_BYTES;
 use crate::{BLOCK_BYTES, Blocks, Entry, LogError, LogReader, MAX_META_BYTES, Position};
 
 pub const NAME: &str = "torn";
@@ -64,7 +64,7 @@ impl LogReader {
         self.folder().torn.ended.load(SeqCst)
     }
 
-    /// The start of a torn blob, which its witness has kept. No checksum covers it.
+    /// The start of a torn blob, which its copy has kept. No checksum covers it.
     pub fn kept_of_torn(&self, position: Position) -> Result<[u8; KEPT_BLOB_BYTES], LogError> {
         let (folder, skip) = (self.folder(), position.offset() as usize % BLOCK_BYTES);
         let len = skip + RECORD_HEAD_BYTES + MAX_META_BYTES + KEPT_BLOB_BYTES;

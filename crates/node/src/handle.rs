@@ -11,11 +11,12 @@ use keelway_api::{
 };
 use keelway_fragment::{Keypair, PublicKey, Root, Signer, Verifier};
 
+use crate::blocks::fetch;
 use crate::cluster::Cluster;
 use crate::core::Core;
 use crate::monitor::status;
 use crate::reload::Reloads;
-use crate::{History, NodeError, fetch};
+use crate::{History, NodeError};
 
 /// A running node's controls. Clones are cheap, and work from any thread.
 ///
@@ -147,15 +148,15 @@ impl Backend for ApiBackend {
     }
 
     fn check_caught_up(&self) -> Result<(), Refusal> {
-        crate::follow::check_caught_up(&self.0)
+        crate::blocks::follow::check_caught_up(&self.0)
     }
 
     async fn find_ancestor(&self, block: proto::BlockName) -> Option<WaitingBlock> {
-        crate::follow::find_ancestor(self.0.clone(), block).await
+        crate::blocks::follow::find_ancestor(self.0.clone(), block).await
     }
 
     async fn read_ancestor(&self, block: proto::BlockName) -> Option<WaitingBlock> {
-        crate::follow::read_ancestor(&self.0, block).await
+        crate::blocks::follow::read_ancestor(&self.0, block).await
     }
 
     fn history(

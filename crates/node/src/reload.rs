@@ -13,9 +13,9 @@ use keelway_pool::Queue;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::chain::schedules::ScheduleFiles;
 use crate::monitor::status;
 use crate::remote::CredentialFiles;
-use crate::schedules::ScheduleFiles;
 use crate::{Host, NodeError, NodeHandle, Settings, SettingsError};
 
 /// The settings that a reload applies.

@@ -123,8 +123,15 @@ fn the_default_owners_never_outgrow_the_memory_limit() {
         |owners, mib| Settings { owners, memory_limit: Size::mib(mib), ..Settings::default() };
     let least = (100..300).find(|&mib| MemoryPlan::new(&with(Some(1), mib)).is_ok()).unwrap();
     assert!(MemoryPlan::new(&with(None, least)).is_ok());
-    assert_eq!(with(None, least).owner_count(), 1);
+    assert!(MemoryPlan::new(&with(None, least - 1)).is_err());
     assert!(MemoryPlan::new(&with(Some(2), least)).is_err());
+
+    // The sets pay for a second worker, unless the node has peers.
+    let set_bytes = |owners| MemoryPlan::new(&with(owners, least)).unwrap().sets.set_bytes;
+    let cores = std::thread::available_parallelism().unwrap().get();
+    assert_eq!(with(None, least).owner_count(), cores.min(2));
+    assert!(cores == 1 || set_bytes(None) + (2 << 20) <= set_bytes(Some(1)));
+    assert_eq!(Settings { peers: Some("peers".into()), ..with(None, 253) }.owner_count(), 1);
 }
 
 #[test]

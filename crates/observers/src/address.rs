@@ -82,7 +82,7 @@ fn scope(ip: IpAddr) -> Scope {
     }
 }
 
-/// Whether a node calls `address` on the word of one at `from`. So a stranger on the internet can't
+/// Whether a node calls `address` that one at `from` has named. So a stranger on the internet can't
 /// have it call into its own machine or site.
 pub(crate) fn may_refer(from: IpAddr, address: SocketAddr) -> bool {
     is_of_a_node(address) && scope(from) <= scope(address.ip())

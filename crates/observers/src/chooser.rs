@@ -28,10 +28,10 @@ const STRIPES_NEEDED: usize = 5;
 const HOP: Duration = Duration::from_millis(1);
 /// How much later than from its best upstream alone an observer accepts to be, for having several.
 const SLACK: Duration = Duration::from_millis(100);
-/// A node is cut off if no member's word has reached it for this long, through any number of observers.
+/// A node is cut off if no news of a member has reached it for this long, through any number of observers.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(4);
-/// Observers that lose a member together have had their last words from it within this time.
-const SAME_WORD: Duration = Duration::from_secs(1);
+/// Observers that lose a member together have had their last news of it within this time.
+const SAME_REPORT: Duration = Duration::from_secs(1);
 const LEAD_UNIT: Duration = Duration::from_micros(100);
 const NAMED_PAUSE: Duration = Duration::from_millis(200);
 /// The wait before another node is called again, and the shorter one of an observer that gets nothing and
@@ -75,7 +75,7 @@ pub struct Quality {
     /// How much sooner than that it passes on each stripe, in tenths of a millisecond.
     #[borsh(skip)]
     pub leads: [u16; Stripes::COUNT],
-    /// The age of its newest word from a ready node that is no observer. In a loop, that only grows.
+    /// The age of its newest news from a ready node that is no observer. In a loop, that only grows.
     pub source_age_ms: u32,
     /// Whether fragments have come to it lately. It tells an idle chain from upstreams that withhold.
     #[borsh(skip)]
@@ -167,7 +167,7 @@ pub struct Chooser {
     missing_since: Option<Duration>,
     /// Until then, no claim displaces an upstream that is on trial, since one has lately been false.
     wary_until: Duration,
-    /// The nearest upstream, as it was when it last had word from the members.
+    /// The nearest upstream, as it was when it last heard from the members.
     last_nearest: Option<Link>,
     rng: ChaCha8Rng,
 }
@@ -216,7 +216,7 @@ impl Chooser {
         self.links.iter().find(|it| it.address == address)
     }
 
-    /// The upstreams that are ready members, or else the one that has the newest word from those.
+    /// The upstreams that are ready members, or else the one that has the newest news from those.
     pub fn nearest(&self) -> Vec<SocketAddr> {
         let age = |it: &&Link| it.quality.source_age_ms;
         let members = self.links.iter().filter(|it| age(it) == 0);
@@ -224,12 +224,12 @@ impl Chooser {
         members.chain(observer.filter(|it| !self.may_echo(it))).map(|it| it.address).collect()
     }
 
-    /// Whether the nearest upstream is lost, and this one's word may be that one's last, back from a loop.
+    /// Whether the nearest upstream is lost, and this one's news may be that one's last, back from a loop.
     fn may_echo(&self, link: &Link) -> bool {
         let age = |it: &Link| Duration::from_millis(it.quality.source_age_ms.into());
         self.last_nearest.as_ref().is_some_and(|last| {
             self.link(last.address).is_none_or(|it| it.quality.is_cut_off())
-                && link.heard_at + age(last) < last.heard_at + age(link) + SAME_WORD
+                && link.heard_at + age(last) < last.heard_at + age(link) + SAME_REPORT
         })
     }
 

@@ -6,6 +6,10 @@
 //!
 //! [`Chooser`] picks the upstreams and deals out the stripes, and [`Audit`] tells it who delivers. Neither
 //! does I/O, so the network model runs them too. [`net`] has both ends of the connection.
+//!
+//! The driver asks the chooser [whom to call](Chooser::calls), and ends each call in [`Chooser::on_answer`] or
+//! [`Chooser::on_failure`]. It hangs up on any node that has answered and is not among the [links](Chooser::links).
+//! Nothing proves what an upstream says of its own speed, which is why the audit counts what really comes.
 
 mod address;
 mod audit;

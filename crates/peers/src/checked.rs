@@ -2,7 +2,7 @@
 //!
 //! Any listed peer may lie. A connection passes each reply through [`Reply::check`], which alone
 //! can build the types here, so the code behind it never sees what it did not ask for. That a peer
-//! holds a block is still only its word.
+//! holds a block is still only its claim.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Deref, Range};

@@ -200,7 +200,7 @@ impl PeerList {
         Ok(Self { peers, trees, fingerprints, weighed: None })
     }
 
-    /// The same list, in which each peer's word weighs as much as its stake in `slot`. That is for a
+    /// The same list, in which each peer's vote weighs as much as its stake in `slot`. That is for a
     /// cluster which anyone with stake can join, where keys are cheap.
     pub fn weighed_at(self, slot: u64) -> Self {
         let total = self.peers.iter().filter_map(|it| it.stake_at(slot)).map(u128::from).sum();
@@ -212,7 +212,7 @@ impl PeerList {
         self.weighed.is_some()
     }
 
-    /// What the word of these peers counts for together.
+    /// What the votes of these peers count for together.
     pub fn weight<'a>(&self, keys: impl IntoIterator<Item = &'a PublicKey>) -> u128 {
         let peers = keys.into_iter().filter_map(|key| self.find(key));
         peers.map(|peer| u128::from(self.weight_of(peer))).sum()

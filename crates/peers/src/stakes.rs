@@ -13,7 +13,7 @@ use crate::upload::Upload;
 pub struct Stakes {
     /// By first slot. The first also holds for earlier slots, and the last for later ones.
     epochs: BTreeMap<u64, BTreeMap<PublicKey, u64>>,
-    /// A slot of the epoch by whose stakes the word of peers is weighed.
+    /// A slot of the epoch by whose stakes the votes of peers are weighed.
     present: u64,
 }
 

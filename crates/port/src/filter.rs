@@ -35,7 +35,7 @@ pub enum NoFilter {
     Rights,
     /// The smallest rings for this machine take more than the port was given.
     Memory,
-    /// The kernel has no eBPF, or is older than Linux 5.12. This is its error.
+    /// The kernel has no eBPF, or is older than Linux 5.12, or 5.18 on ARM. This is its error.
     Kernel(String),
 }
 

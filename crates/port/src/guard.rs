@@ -10,7 +10,7 @@ use keelway_fragment::Fragment;
 use keelway_intake::{Counters, Outcome, Packet, Verdicts};
 use keelway_pool::Task;
 use keelway_proto::FloodStatus;
-use keelway_relay::Testimony;
+use keelway_relay::MonitorMessage;
 use keelway_tickets::{Book, Keyring, Sampler, Ticket};
 use parking_lot::Mutex;
 
@@ -175,8 +175,8 @@ impl Port {
                 (packet.origin.holder(), book.get_or_insert_with(|| self.keyring.book()));
             let is_waste = match Fragment::parse(packet.bytes, chain_version) {
                 Ok(it) => sampler.is_repeat((holder, it.key(), it.position(), it.signature())),
-                // An honest witness may send far more reports than fragments.
-                Err(_) if Testimony::parse(packet.bytes).is_some() => {
+                // An honest monitor may send far more reports than fragments.
+                Err(_) if MonitorMessage::parse(packet.bytes).is_some() => {
                     sampler.is_repeat((holder, packet.bytes))
                 }
                 Err(_) => true,

@@ -10,6 +10,12 @@
 //! Where the kernel allows large buffers, a node with several workers has four sockets in each queue, and
 //! steers packets by their signatures. The limit on buffers is for each socket, so elsewhere more sockets ride out a longer stall
 //! without root. The kernel then picks one at random for each datagram, so no sender can aim at a small one.
+//!
+//! # Order of calls
+//!
+//! [Bind](Port::bind) the port once, and give each worker a [`Reader`]. The worker [reads](Reader::read) cells, gets
+//! their bytes by [`Port::packet`], and releases them in any order. It [waits](Port::wait) when there are none.
+//! A cell that is kept takes room from new packets, so let it go once it [is needed](Port::is_needed).
 
 mod counts;
 mod filter;
@@ -19,7 +25,7 @@ mod guard;
 mod program;
 mod reader;
 mod receive;
-mod shutter;
+mod shedding;
 mod steering;
 mod sys;
 #[cfg(test)]
@@ -111,7 +117,7 @@ pub struct Port {
     duplicates: AtomicU64,
     /// When the last traffic that they read from a socket had come, since 1970.
     last_traffic_ns: AtomicU64,
-    shutters: shutter::Shutters,
+    load_shedder: shedding::LoadShedder,
 }
 
 impl Port {
@@ -169,7 +175,7 @@ impl Port {
             ticketed,
             groups: Vec::new(),
             drops: Default::default(),
-            shutters: shutter::Shutters::new(!layout.gets_tickets),
+            load_shedder: shedding::LoadShedder::new(!layout.gets_tickets),
         })
     }
 

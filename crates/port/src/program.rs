@@ -3,14 +3,13 @@
 //! That first picks a [`Queue`](super::Queue), by the prefix of the datagram's ticket. Classic BPF has no
 //! tables, so the prefixes are compiled into a search tree. It then picks one of that queue's sockets.
 
-use std::ops::RangeInclusive;
-
 use keelway_fragment::offset;
 use keelway_tickets::TICKET_BYTES;
+use keelway_types::SlotSet;
 use libc::{
     BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_H, BPF_IND, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JGT,
     BPF_JMP, BPF_LD, BPF_LEN, BPF_LSH, BPF_MISC, BPF_MOD, BPF_OR, BPF_RET, BPF_RSH, BPF_SUB,
-    BPF_TAX, BPF_W, BPF_X, sock_filter,
+    BPF_TAX, BPF_TXA, BPF_W, BPF_X, sock_filter,
 };
 
 /// With more, a program has over 4,096 steps, which no kernel takes.
@@ -59,27 +58,32 @@ impl Program {
     }
 }
 
-/// A socket filter that drops the fragments of any other slots, and all that is shorter than their header.
+/// A socket filter that drops the fragments of these slots, and all that is shorter than their header.
 ///
 /// Classic BPF has 32-bit words, so slots that are 2^32 apart are alike. It judges a GRO batch by its first datagram.
-pub fn slot_filter(slots: &RangeInclusive<u64>) -> Vec<sock_filter> {
+pub fn slot_filter(refused: &SlotSet) -> Vec<sock_filter> {
     /// A socket filter sees the UDP header, and then the payload.
     const SLOT: u32 = 8 + offset::SLOT as u32;
     let mut code = Code::default();
-    if let Some(span) = slots.end().checked_sub(*slots.start()) {
-        // The slot is little-endian, and loads of several bytes are not.
-        code.add(BPF_LD | BPF_B | BPF_ABS, SLOT + 3);
-        for byte in (SLOT..SLOT + 3).rev() {
-            code.add(BPF_ALU | BPF_LSH, 8);
-            code.add(BPF_MISC | BPF_TAX, 0);
-            code.add(BPF_LD | BPF_B | BPF_ABS, byte);
-            code.add(BPF_ALU | BPF_OR | BPF_X, 0);
-        }
-        code.add(BPF_ALU | BPF_SUB, *slots.start() as u32);
-        code.branch(BPF_JGT, span.min(i32::MAX as u64) as u32, 1);
-        code.add(BPF_RET, u32::MAX);
+    // The slot is little-endian, and loads of several bytes are not.
+    code.add(BPF_LD | BPF_B | BPF_ABS, SLOT + 3);
+    for byte in (SLOT..SLOT + 3).rev() {
+        code.add(BPF_ALU | BPF_LSH, 8);
+        code.add(BPF_MISC | BPF_TAX, 0);
+        code.add(BPF_LD | BPF_B | BPF_ABS, byte);
+        code.add(BPF_ALU | BPF_OR | BPF_X, 0);
     }
-    code.add(BPF_RET, 0);
+    code.add(BPF_MISC | BPF_TAX, 0);
+    for (first, last) in refused.runs().map(|it| it.into_inner()) {
+        // A long run must not wrap round to the slots that follow it.
+        let span =
+            (last - first).min(if last == u64::MAX { u32::MAX } else { u32::MAX / 2 }.into());
+        code.add(BPF_MISC | BPF_TXA, 0);
+        code.add(BPF_ALU | BPF_SUB, (last - span) as u32);
+        code.branch(BPF_JGT, span as u32, 1);
+        code.add(BPF_RET, 0);
+    }
+    code.add(BPF_RET, u32::MAX);
     code.steps
 }
 

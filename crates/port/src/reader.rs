@@ -283,7 +283,7 @@ impl Port {
         let timeouts = [
             timeout,
             ration_ends,
-            self.shutters.longest_sleep(),
+            self.load_shedder.longest_sleep(),
             has_packet.then_some(Duration::ZERO),
         ];
         // An interrupted wait is only an early read.

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_log::{BLOCK_BYTES, Blocks, Disk, LogReader};
+use keelway_log::{BLOCK_BYTES, Disk, LogReader, state_file};
 use keelway_pool::Queue;
 use keelway_proto::Refusal;
 use parking_lot::Mutex;
@@ -18,7 +18,6 @@ use crate::begun::{Begun, BegunSlots};
 
 /// In the data folder. A reset of the log leaves it.
 const NOTE_FILE: &str = "begun-slots";
-const NEXT_FILE: &str = "begun-slots.next";
 /// The longest list fits.
 const MOST_BYTES: usize = 2 * BLOCK_BYTES;
 
@@ -90,18 +89,15 @@ impl Note {
 
 /// `None` if the file is damaged.
 fn read(folder: &dyn Disk, chain_version: u16) -> io::Result<Option<BegunSlots>> {
-    match folder.open(NOTE_FILE) {
+    match state_file::read(folder, NOTE_FILE, MOST_BYTES) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Some(BegunSlots::default())),
-        file => Ok(from_text(chain_version, &String::from_utf8_lossy(&file?.read(0, MOST_BYTES)?))),
+        bytes => Ok(from_text(chain_version, &String::from_utf8_lossy(&bytes?))),
     }
 }
 
 /// A crash leaves the old text or the new.
 fn write(folder: &dyn Disk, text: &str) -> io::Result<()> {
-    let file = folder.open_or_create(NEXT_FILE)?;
-    file.write_durably(0, &Blocks::holding(text.as_bytes()))?;
-    folder.rename(NEXT_FILE, NOTE_FILE)?;
-    folder.sync_folder()
+    state_file::replace(folder, NOTE_FILE, text.into())
 }
 
 fn to_text(chain_version: u16, BegunSlots { all_below, listed }: &BegunSlots) -> String {

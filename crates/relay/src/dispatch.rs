@@ -18,7 +18,7 @@ use super::liveness::{PROBE_AHEAD, PROBE_INTERVAL};
 use super::outlet::Outlet;
 use super::round::{Datagram, Round};
 use super::route::{FEW_MEMBERS, Hop, Routes, fragment_id, is_repaired};
-use super::{Own, Shared, Slots, Testimony};
+use super::{MonitorMessage, Own, Shared, Slots};
 
 /// A helper is woken for each so much of a round's cost: about a millisecond of CPU.
 const COST_PER_THREAD: usize = 400;
@@ -33,7 +33,7 @@ const HANDED_OVER: (usize, Duration) = (2, Duration::from_millis(2));
 #[derive(Default)]
 struct Routed<'a> {
     hops: BTreeMap<Hop, Vec<&'a Relayed>>,
-    summonses: Vec<(PeerIndex, Testimony)>,
+    monitor_requests: Vec<(PeerIndex, MonitorMessage)>,
     /// To the next leader.
     direct: Vec<(PeerIndex, Vec<&'a Relayed>)>,
 }
@@ -44,11 +44,11 @@ impl<'a> Routed<'a> {
     }
 
     fn add_to(mut self, round: &mut Round, routes: &Routes, slots: &impl Slots) {
-        for (witness, summons) in self.summonses {
-            let to = routes.addresses_of(Hop::Relay(witness), summons.slot, 0);
+        for (monitor, request) in self.monitor_requests {
+            let to = routes.addresses_of(Hop::Relay(monitor), request.slot, 0);
             routes
-                .permit_key(witness)
-                .inspect(|key| round.add(vec![&summons.seal(key)], &to, false));
+                .permit_key(monitor)
+                .inspect(|key| round.add(vec![&request.seal(key)], &to, false));
         }
         let direct = self.direct.into_iter().map(|(next, it)| ((Hop::Relay(next), it), false));
         // The node's own duty takes longest, so it goes behind the first hops. Lanes go last.
@@ -157,11 +157,11 @@ impl<S: Slots> Dispatcher<S> {
 
     fn look_for_zone(&mut self, routes: &Routes, tip: u64, now: Duration) {
         let Some((member, on_zone)) = routes.member().zip(routes.on_zone.as_ref()) else { return };
-        let mut compass = self.shared.compass.lock();
-        routes.zones.name_of(member.1).inspect(|zone| compass.resume(member.0, zone));
+        let mut zone_finder = self.shared.zone_finder.lock();
+        routes.zones.name_of(member.1).inspect(|zone| zone_finder.resume(member.0, zone));
         let (before, probes, zone) =
-            (compass.zone(), compass.due(member, tip, now), compass.zone());
-        drop(compass);
+            (zone_finder.zone(), zone_finder.due(member, tip, now), zone_finder.zone());
+        drop(zone_finder);
         for (peer, probe) in probes {
             self.outlet.send_probe(probe.to_bytes(), member.0.peer(peer).address);
         }
@@ -242,7 +242,7 @@ impl<S: Slots> Dispatcher<S> {
         let mut first_hops = Vec::new();
         own.sort_by_key(|it| it.key.slot);
         for fragments in own.chunk_by(|a, b| a.key.slot == b.key.slot) {
-            routed.summonses.extend(leading.summon(
+            routed.monitor_requests.extend(leading.choose_monitors(
                 fragments[0].key.slot,
                 &mut turn,
                 &mut rand::rng(),

@@ -12,16 +12,16 @@ use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 
-use crate::compass::NEAR;
+use crate::delivery_check::{DeliveryCheck, SEATS, Verdict};
 use crate::echoes::{ECHO_WAIT, Echoes};
-use crate::hearing::{Hearing, SEATS, Verdict};
 use crate::lanes::{Lane, Lanes};
 use crate::liveness::Liveness;
+use crate::monitor::MonitorMessage;
 use crate::near::{Near, Standing};
-use crate::reserve::{Release, Reserve};
 use crate::route::{FEW_MEMBERS, Fitness, Hop, Routes, fragment_id};
+use crate::shortfall::Shortfall;
 use crate::silence::{Carrier, Silence};
-use crate::witness::Testimony;
+use crate::zone_finder::NEAR;
 
 /// The seat's next leader is looked for this many rounds ahead, which is a whole turn on Solana.
 const TURN_ROUNDS: u64 = 4;
@@ -41,10 +41,10 @@ const FULL_BACKLOG: Duration = Duration::from_millis(10);
 /// A member that is further behind than this is not the first choice as a substitute.
 const BUSY_BACKLOG: Duration = Duration::from_millis(4);
 /// In a smaller cluster, every member can repair a hidden set from the leader.
-const LEAST_MEMBERS_FOR_WITNESSES: usize = 16;
-/// Each witness is the first near one of so many draws by stake, or else the nearest. Verdicts wait for the furthest.
-const WITNESS_DRAWS: usize = 4;
-/// A slot's witnesses are heard until the node leads one that begins this much later, and for three rounds at least.
+const LEAST_MEMBERS_FOR_MONITORS: usize = 16;
+/// Each monitor is the first near one of so many draws by stake, or else the nearest. Verdicts wait for the furthest.
+const MONITOR_DRAWS: usize = 4;
+/// A slot's monitors are heard until the node leads one that begins this much later, and for three rounds at least.
 const HEARD_FOR: Duration = Duration::from_millis(1200);
 const HEARD_ROUNDS: u64 = 3;
 
@@ -109,38 +109,39 @@ pub struct Leading<T> {
     /// Each fragment with where it went first.
     echoes: Echoes<(Hop, T)>,
     near: Near,
-    reserve: Reserve<T>,
+    shortfall: Shortfall,
     /// By seat: its latest slot, when the host submitted that one's first set, and its lanes once a set needs them.
     lanes: BTreeMap<u64, (u64, Duration, Option<Lanes>)>,
     /// By slot.
-    hearings: BTreeMap<u64, Option<Hearing>>,
+    delivery_checks: BTreeMap<u64, Option<DeliveryCheck>>,
 }
 
 impl<T> Default for Leading<T> {
     fn default() -> Self {
-        let (liveness, silence, echoes, near, reserve, lanes, hearings) = Default::default();
-        Self { liveness, silence, echoes, near, reserve, lanes, hearings }
+        let (liveness, silence, echoes, near, shortfall, lanes, delivery_checks) =
+            Default::default();
+        Self { liveness, silence, echoes, near, shortfall, lanes, delivery_checks }
     }
 }
 
 impl<T: Own> Leading<T> {
-    /// Call it before a slot's fragments are sent. The first time, it draws the slot's witnesses.
-    pub fn summon(
+    /// Call it before a slot's fragments are sent. The first time, it draws the slot's monitors.
+    pub fn choose_monitors(
         &mut self,
         slot: u64,
         turn: &mut Turn<'_>,
         rng: &mut impl Rng,
         now: Duration,
-    ) -> Vec<(PeerIndex, Testimony)> {
+    ) -> Vec<(PeerIndex, MonitorMessage)> {
         turn.go_to(slot);
         let length = turn.routes.timing.length_at(slot);
         let heard = length.slots_in(HEARD_FOR).max(HEARD_ROUNDS * length.seats());
-        let is_new = !self.hearings.contains_key(&slot)
+        let is_new = !self.delivery_checks.contains_key(&slot)
             && self
-                .hearings
+                .delivery_checks
                 .last_key_value()
                 .is_none_or(|(&last, _)| last.saturating_sub(slot) < heard);
-        let is_needed = turn.is_leader && turn.routes.members(slot) >= LEAST_MEMBERS_FOR_WITNESSES;
+        let is_needed = turn.is_leader && turn.routes.members(slot) >= LEAST_MEMBERS_FOR_MONITORS;
         let Some((list, me)) = turn.routes.member().filter(|_| is_new && is_needed) else {
             return Vec::new();
         };
@@ -157,42 +158,43 @@ impl<T: Own> Leading<T> {
         let mut seats = Vec::new();
         for by_stake in by_stake.iter().cycle().take(16 * SEATS) {
             let draws =
-                by_stake.sample_iter(&mut *rng).take(WITNESS_DRAWS).map(|it| it as PeerIndex);
+                by_stake.sample_iter(&mut *rng).take(MONITOR_DRAWS).map(|it| it as PeerIndex);
             let new = draws.filter(|it| seats.len() < SEATS && !seats.contains(it) && suits(it));
             seats.extend(new.min_by_key(|&peer| round_trip(peer).max(NEAR)));
         }
         let seats = <[_; SEATS]>::try_from(seats).ok();
-        let hearing = seats.map(|seats| {
+        let delivery_check = seats.map(|seats| {
             let longest = seats.map(round_trip).into_iter().max().unwrap_or_default();
-            Hearing::new(seats.map(|it| list.peer(it).identity), longest.min(ECHO_WAIT))
+            DeliveryCheck::new(seats.map(|it| list.peer(it).identity), longest.min(ECHO_WAIT))
         });
-        self.hearings.insert(slot, hearing);
-        self.hearings.retain(|&it, _| slot.saturating_sub(it) < heard);
+        self.delivery_checks.insert(slot, delivery_check);
+        self.delivery_checks.retain(|&it, _| slot.saturating_sub(it) < heard);
         seats
             .into_iter()
             .flatten()
             .zip(0..)
-            .map(|(to, seat)| (to, Testimony::summons(slot, seat)))
+            .map(|(to, seat)| (to, MonitorMessage::request(slot, seat)))
             .collect()
     }
 
-    fn hearing(&mut self, slot: u64) -> Option<&mut Hearing> {
-        self.hearings.get_mut(&slot)?.as_mut()
+    fn delivery_check(&mut self, slot: u64) -> Option<&mut DeliveryCheck> {
+        self.delivery_checks.get_mut(&slot)?.as_mut()
     }
 
     /// Who must have sealed `report`.
-    pub fn witness(&mut self, report: &Testimony) -> Option<PublicKey> {
-        self.hearing(report.slot)?.witnesses.get(usize::from(report.seat)).copied()
+    pub fn monitor(&mut self, report: &MonitorMessage) -> Option<PublicKey> {
+        self.delivery_check(report.slot)?.monitors.get(usize::from(report.seat)).copied()
     }
 
-    /// Takes a report that its [witness](Self::witness) has sealed.
+    /// Takes a report that its [monitor](Self::monitor) has sealed.
     pub fn on_report(
         &mut self,
-        &Testimony { slot, seat, ref sets, .. }: &Testimony,
+        &MonitorMessage { slot, seat, ref sets, .. }: &MonitorMessage,
         now: Duration,
     ) {
         for &(index, positions) in sets {
-            let seen = self.hearing(slot).map(|it| it.on_report(seat.into(), index, positions));
+            let seen =
+                self.delivery_check(slot).map(|it| it.on_report(seat.into(), index, positions));
             for position in seen.unwrap_or_default().iter() {
                 self.on_verdict(SetKey { slot, index }, position, Verdict::Seen, now);
             }
@@ -203,9 +205,9 @@ impl<T: Own> Leading<T> {
         self.silence.on_verdict(key, position, verdict, now);
         match verdict {
             Verdict::Seen => self.echoes.on_echo(key, position, now),
-            _ if self.reserve.went_near(key, position) => self.reserve.on_unseen(key, position),
+            _ if self.shortfall.went_near(key, position) => self.shortfall.on_unseen(key, position),
             // A few liars can be all of the near relays, but not all of the tree's.
-            Verdict::Unwitnessed => self.echoes.on_echo(key, position, now),
+            Verdict::Unmonitored => self.echoes.on_echo(key, position, now),
             _ => {}
         }
     }
@@ -236,7 +238,7 @@ impl<T: Own> Leading<T> {
         routed.iter().filter_map(understudy).collect()
     }
 
-    /// Chooses the fragment's first hop, and from now on waits for its echo. Parity that is held back has none.
+    /// Chooses the fragment's first hop, and from now on waits for its echo.
     pub fn send(&mut self, fragment: &T, turn: &mut Turn<'_>, now: Duration) -> Option<Hop> {
         let (key, position) = fragment.place();
         turn.go_to(key.slot);
@@ -244,17 +246,12 @@ impl<T: Own> Leading<T> {
             let hop = self.first_hop(fragment, turn, now)?;
             self.watch(fragment, hop, turn, now);
             return Some(hop);
-        } else if !fragment.is_data() && self.reserve.can_hold(key, position, now) {
-            let mut held = fragment.clone();
-            held.detach();
-            self.reserve.hold(key, held);
-            return None;
         }
         self.liveness.on_steered(now);
         let is_trial = position % TRIAL_ONE_IN == TRIAL_ONE_IN - 1;
         // Near relays may fail all at once, and the leader must then have all to send again.
         let near = match self.echoes.keep_whole(key, now) {
-            true => self.near_hop(fragment, [is_trial, self.reserve.trusts_untried()], turn, now),
+            true => self.near_hop(fragment, [is_trial, self.shortfall.trusts_untried()], turn, now),
             false => None,
         };
         let fitness = |peer| match self.fitness(peer, turn, now) {
@@ -265,10 +262,10 @@ impl<T: Own> Leading<T> {
         };
         let hop = near.or_else(|| turn.routes.fittest_hop(fragment_id(key, position), &fitness))?;
         let near = near.and_then(Hop::peer);
-        let counts = near.is_some_and(|it| self.silence.is_proven(turn.identity(it), now));
+        let is_proven = near.is_some_and(|it| self.silence.is_proven(turn.identity(it), now));
         let due = self.watch(fragment, hop, turn, now);
-        self.reserve.on_sent(key, position, fragment.is_data(), now);
-        near.inspect(|&relay| self.reserve.on_near((key, position), relay, counts, due));
+        self.shortfall.on_sent(key, fragment.is_data(), now);
+        near.inspect(|&relay| self.shortfall.on_near((key, position), relay, is_proven, due));
         Some(hop)
     }
 
@@ -288,7 +285,7 @@ impl<T: Own> Leading<T> {
             Standing::Untried(_) if !is_trial && !takes_untried => Standing::Unfit,
             Standing::Proven(_) | Standing::Untried(_)
                 if turn.next_leader == Some(peer)
-                    || !self.reserve.admits(key, peer)
+                    || !self.shortfall.admits(key, peer)
                     || self.liveness.is_dead(turn.identity(peer), now)
                     || routes.permit_key(peer).is_none() =>
             {
@@ -301,12 +298,17 @@ impl<T: Own> Leading<T> {
         Some(if is_relay { Hop::Relay(peer) } else { Hop::Substitute(peer) })
     }
 
-    /// What a short set still needs, with where that goes.
-    fn release(&mut self, short: Release<T>, turn: &mut Turn<'_>, now: Duration) -> Vec<(Hop, T)> {
-        let Release { key, held, lost } = short;
+    /// The `lost` positions of a short set, with where they go now.
+    fn make_up(
+        &mut self,
+        key: SetKey,
+        lost: Vec<u8>,
+        turn: &mut Turn<'_>,
+        now: Duration,
+    ) -> Vec<(Hop, T)> {
         turn.go_to(key.slot);
         let kept = |at| self.sent(key, at).filter(|it| it.place().1 == at).cloned();
-        let fragments = Vec::from_iter(held.into_iter().chain(lost.into_iter().filter_map(kept)));
+        let fragments = Vec::from_iter(lost.into_iter().filter_map(kept));
         let send = |fragment: T| {
             let id = fragment_id(key, fragment.place().1);
             // The tree's relay takes no permit for a set that it has recovered.
@@ -334,10 +336,10 @@ impl<T: Own> Leading<T> {
                 self.echoes.on_sent(key, position, fragment.is_data(), (hop, fragment.clone()), now)
             }
         }
-        if let Some(hearing) = self.hearing(key.slot) {
-            // Witnesses see only what has a ticket, which nothing from a relay without a record has.
+        if let Some(delivery_check) = self.delivery_check(key.slot) {
+            // Monitors see only what has a ticket, which nothing from a relay without a record has.
             let is_judged = hop.peer().is_some_and(|peer| routes.permit_key(peer).is_some());
-            hearing.on_sent(key.index, position, is_judged);
+            delivery_check.on_sent(key.index, position, is_judged);
         }
         let carrier = hop.peer().map(|it| (it, list.peer(it))).map(|(index, peer)| Carrier {
             identity: &peer.identity,
@@ -372,7 +374,7 @@ impl<T: Own> Leading<T> {
         let permitted = Vec::from_iter(permitted.map(|it| it.1.place().0));
         let is_wanted = |&&(hop, it): &&(Hop, &T)| {
             hop.peer().is_some_and(|peer| peer != next)
-                && (is_copied(it) || self.reserve.holds_some(it.place().0))
+                && is_copied(it)
                 && !permitted.contains(&it.place().0)
         };
         Some((next, routed.iter().filter(is_wanted).map(|it| it.1).collect()))
@@ -390,7 +392,7 @@ impl<T: Own> Leading<T> {
         let (routes, mut copies) = (turn.routes, Vec::new());
         let Some(slot) = routed.first().map(|it| it.1.place().0.slot) else { return copies };
         let seat = slot % routes.timing.length_at(slot).seats();
-        let is_far = |it: &&(Hop, &T)| is_copied(it.1) && !self.reserve.is_near(it.1.place().0);
+        let is_far = |it: &&(Hop, &T)| is_copied(it.1) && !self.shortfall.is_near(it.1.place().0);
         let taken = Vec::from_iter(routed.iter().filter(is_far).copied());
         turn.go_to(slot);
         let (Some(member), true) = (routes.member(), turn.is_leader) else { return copies };
@@ -456,21 +458,21 @@ impl<T: Own> Leading<T> {
     pub fn overdue(&mut self, turn: &mut Turn<'_>, now: Duration) -> Vec<(Hop, T)> {
         self.silence.expire(now);
         self.echoes.detach_old(now, |it| it.1.detach());
-        for slot in Vec::from_iter(self.hearings.keys().copied()) {
+        for slot in Vec::from_iter(self.delivery_checks.keys().copied()) {
             for (index, position, verdict) in
-                self.hearing(slot).map(|it| it.take_due(now)).unwrap_or_default()
+                self.delivery_check(slot).map(|it| it.take_due(now)).unwrap_or_default()
             {
                 self.on_verdict(SetKey { slot, index }, position, verdict, now);
             }
         }
         let mut overdue = Vec::new();
-        for short in self.reserve.take_short(now) {
-            overdue.extend(self.release(short, turn, now));
+        for (key, lost) in self.shortfall.take_short(now) {
+            overdue.extend(self.make_up(key, lost, turn, now));
         }
         for (first, fragment) in self.echoes.take_repeats(now) {
             let (key, position) = fragment.place();
-            // The reserve makes up for what near relays lose, and a relay drops a fragment that it has.
-            if self.reserve.went_only_near(key, position)
+            // What near relays lose is made up for above, and a relay drops a fragment that it has.
+            if self.shortfall.went_only_near(key, position)
                 || self.silence.is_doubled_and_back(key, position)
             {
                 continue;
@@ -541,8 +543,8 @@ impl<T: Own> Leading<T> {
     /// Notes that a fragment with this [`Own::tag`] has come back.
     pub fn on_echo(&mut self, key: SetKey, position: u8, tag: u64, now: Duration) {
         if self.silence.on_echo((key, position, tag), now) {
-            self.reserve.on_echo(key, position, now);
-            if self.hearing(key.slot).is_none_or(|it| it.on_echo(key.index, position, now)) {
+            self.shortfall.on_echo(key, position, now);
+            if self.delivery_check(key.slot).is_none_or(|it| it.on_echo(key.index, position, now)) {
                 self.on_verdict(key, position, Verdict::Seen, now);
             }
         }
@@ -555,7 +557,8 @@ impl<T: Own> Leading<T> {
 
     /// When [`Self::overdue`] may next have anything.
     pub fn next_deadline(&self) -> Option<Duration> {
-        let verdicts = self.hearings.values().flatten().filter_map(Hearing::next_deadline);
-        verdicts.chain(self.echoes.next_deadline()).chain(self.reserve.next_deadline()).min()
+        let verdicts =
+            self.delivery_checks.values().flatten().filter_map(DeliveryCheck::next_deadline);
+        verdicts.chain(self.echoes.next_deadline()).chain(self.shortfall.next_deadline()).min()
     }
 }

@@ -1,31 +1,47 @@
-//! Passes fragments on, from threads of their own, so that owners never wait for the network.
+//! Passes fragments on to other nodes, from threads of its own, so that workers never wait for the network.
 //!
-//! Slots share one queue fairly. It is bounded in length and in age, and what does not fit is
-//! counted and left to the erasure code and to repair.
+//! The leader sends each fragment to one member, its *relay*, which sends it to all others. The copy that comes back
+//! to the leader is its *echo*. A few members, the slot's *monitors*, report which fragments they have got. By echoes
+//! and reports, the leader finds relays that fail and picks substitutes. [`Leading`] decides that without I/O, so the
+//! network model runs it too.
+//!
+//! # Order of calls
+//!
+//! 1. [Start](Relay::start) the relay, and give its [filter](Relay::filter) to the owner of the sets.
+//! 2. A worker shows each batch of packets to [`Relay::inspect`], which takes out what is meant for the relay.
+//!    After its step, it hands the fragments that the filter has picked to [`Relay::pass_on`].
+//! 3. Before the node's own fragments, call [`Relay::lead`] and [wait for room](Relay::wait_for_room).
+//! 4. Call [`Relay::set_routes`] whenever members or their addresses change.
+//!
+//! # Invariants
+//!
+//! - [`Relay::pass_on`] checks nothing, so give it only authentic fragments. Neither it nor [`Relay::inspect`] waits.
+//! - Slots share one queue fairly. It is bounded in length and in age, and what does not fit is counted and left to
+//!   the erasure code and to repair.
 
 mod backlog;
-mod compass;
+mod delivery_check;
 mod departures;
 mod dispatch;
 mod duty;
 mod echoes;
 mod feed;
-mod hearing;
 mod lanes;
 mod late;
 mod leading;
 mod liveness;
+mod monitor;
+mod monitor_io;
 mod near;
 mod outlet;
 mod permit;
 mod queue;
-mod reserve;
 mod round;
 mod route;
+mod shortfall;
 mod silence;
 mod tap;
-mod testimony;
-mod witness;
+mod zone_finder;
 mod zones;
 
 use std::collections::BTreeSet;
@@ -44,13 +60,13 @@ use keelway_tickets::{Keyring, Ticket};
 use parking_lot::{Condvar, Mutex};
 
 pub use self::backlog::{BacklogPace, Traffic};
-pub use self::compass::Compass;
 use self::dispatch::Dispatcher;
 pub use self::duty::{Duty, FULL_BLOCK_FRAGMENTS, Quotas, Reassigned};
 pub use self::echoes::ECHO_WAIT;
 pub use self::feed::{Feed, Stripes};
 pub use self::leading::{DIRECT_BACKLOG, Leading, Own, Turn};
 pub use self::liveness::{Liveness, PROBE_AHEAD, PROBE_BYTES, PROBE_INTERVAL, Probe};
+pub use self::monitor::{MonitorMessage, REPORT_GAP, RelayMonitor};
 use self::outlet::Outlet;
 pub use self::outlet::{OldKernel, SEND_BUFFER_BYTES, check_kernel};
 pub use self::permit::PermitKeys;
@@ -58,7 +74,7 @@ pub use self::queue::{LONGEST_ROUND, MAX_WAIT, RelayQueue, batching_wait};
 use self::round::Round;
 pub use self::route::{Hop, Routes};
 pub use self::tap::Tap;
-pub use self::witness::{REPORT_GAP, Testimony, Witness};
+pub use self::zone_finder::ZoneFinder;
 pub use keelway_peers::Uplink;
 use keelway_peers::{Counter, Counters, UploadBudget};
 
@@ -88,7 +104,7 @@ pub trait Slots: Clone + Send + Sync + 'static {
 #[derive(Default)]
 struct Queue {
     waiting: RelayQueue,
-    /// When the node next reports as a witness.
+    /// When the node next reports as a monitor.
     report_at: Option<Duration>,
     is_closed: bool,
 }
@@ -104,10 +120,10 @@ struct Shared {
     leading: Mutex<Leading<Relayed>>,
     /// Spares the workers that lock while no echo would count.
     is_watching: AtomicBool,
-    witness: Mutex<Witness>,
+    monitor: Mutex<RelayMonitor>,
     /// Likewise.
-    is_summoned: AtomicBool,
-    compass: Mutex<Compass>,
+    is_monitoring: AtomicBool,
+    zone_finder: Mutex<ZoneFinder>,
     /// [`Slots::leader`], [`Slots::tip`] and [`Slots::is_catching_up`], for the workers.
     leader: Box<dyn Fn(u64) -> Option<PublicKey> + Send + Sync>,
     tip: Box<dyn Fn() -> u64 + Send + Sync>,
@@ -269,14 +285,14 @@ impl Relay {
             changed: Condvar::new(),
             taken: tokio::sync::Notify::new(),
             leading: Mutex::default(),
-            witness: Mutex::default(),
-            is_summoned: AtomicBool::new(false),
+            monitor: Mutex::default(),
+            is_monitoring: AtomicBool::new(false),
             tip: Box::new(move || clock.tip()),
             is_catching_up: Box::new({
                 let slots = slots.clone();
                 move || slots.is_catching_up()
             }),
-            compass: Mutex::default(),
+            zone_finder: Mutex::default(),
             leader: Box::new(move |slot| schedule.leader(slot)),
             is_watching: AtomicBool::new(false),
             permitted: Mutex::default(),
@@ -344,10 +360,11 @@ impl Relay {
         let mut answers_left = ANSWERS_PER_BATCH;
         let mut take = |probe| self.on_probe(probe, &mut answers_left);
         packets.retain(|it| {
-            Probe::parse(it.bytes).map(&mut take).is_none() && !shared.take_testimony(it.bytes)
+            Probe::parse(it.bytes).map(&mut take).is_none()
+                && !shared.take_monitor_message(it.bytes)
         });
         shared.tap.get().inspect(|tap| tap.inspect(packets, chain_version));
-        shared.note_as_witness(packets, chain_version);
+        shared.note_as_monitor(packets, chain_version);
         if shared.is_watching.load(Relaxed) {
             let fragments =
                 packets.iter().filter_map(|it| Fragment::parse(it.bytes, chain_version).ok());
@@ -369,7 +386,7 @@ impl Relay {
         let holder = book.holder(&Ticket(probe.ticket));
         let Some(answer) = routes.own_entry().and_then(|me| probe.answer(&me.identity)) else {
             let now = self.0.shared.now();
-            self.0.shared.compass.lock().on_answer(&probe, now);
+            self.0.shared.zone_finder.lock().on_answer(&probe, now);
             if self.0.shared.leading.lock().liveness.on_answer(&probe, now) && holder.is_none() {
                 book.pair(&probe.sender()).inspect(|pair| pair.note_plain_answer());
             }

@@ -6,7 +6,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use keelway_signature::PublicKey;
 use keelway_tickets::TICKET_BYTES;
 
@@ -27,6 +27,9 @@ const DEAD_AFTER: Duration = Duration::from_millis(600);
 const WHILE_STEERING: Duration = Duration::from_secs(10);
 /// What was found out longer ago says nothing.
 const STALE: Duration = Duration::from_secs(2);
+
+/// A member that answers this soon is in the same building, and may share the node's link.
+const SAME_SITE: Duration = Duration::from_micros(1500);
 
 /// So many of the last probes to a peer can still be answered.
 const OPEN_PROBES: usize = 8;
@@ -100,6 +103,8 @@ struct Probed {
 #[derive(Default)]
 pub struct Liveness {
     probed: HashMap<PublicKey, Probed>,
+    /// It outlasts `probed`, since a busy machine can make any one answer late.
+    in_same_site: HashSet<PublicKey>,
     next_peer: usize,
     steered_at: Option<Duration>,
     secret: RandomState,
@@ -119,6 +124,9 @@ impl Liveness {
         now: Duration,
     ) -> Vec<(PeerIndex, Probe)> {
         let peers = list.peers();
+        if self.probed.is_empty() {
+            self.in_same_site.retain(|it| list.index_of(it).is_some());
+        }
         // A large cluster is probed once before a slot, and a small one all the time.
         let refresh = Duration::from_millis((peers.len() as u64).clamp(100, 1400));
         let burst = peers.len().div_ceil(BURSTS_PER_ROUND).max(PROBES_PER_BURST);
@@ -168,6 +176,7 @@ impl Liveness {
             && probed.unanswered_since.take_if(|since| *since <= asked_at).is_some()
         {
             probed.round_trip = Some(now.saturating_sub(asked_at));
+            self.in_same_site.extend((now < asked_at + SAME_SITE).then_some(peer));
             return true;
         }
         false
@@ -176,6 +185,11 @@ impl Liveness {
     /// How long the last answer of `peer` took.
     pub fn round_trip(&self, peer: &PublicKey) -> Option<Duration> {
         self.probed.get(peer)?.round_trip
+    }
+
+    /// Whether `peer` has ever answered so soon that it may share this node's link.
+    pub(crate) fn is_in_same_site(&self, peer: &PublicKey) -> bool {
+        self.in_same_site.contains(peer)
     }
 
     /// Whether `peer` has left recent probes unanswered.

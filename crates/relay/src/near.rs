@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use keelway_peers::{FragmentId, PeerIndex, PeerList};
+use keelway_peers::{FragmentId, Peer, PeerIndex, PeerList};
 
 use crate::liveness::Liveness;
 use crate::route::Routes;
@@ -31,7 +31,7 @@ pub(crate) enum Standing {
     Untried(Duration),
     /// Another is drawn.
     Unfit,
-    /// Witnesses have lacked its fragments. The tree gets this one, so liars gain nothing by accusing it.
+    /// Monitors have lacked its fragments. The tree gets this one, so liars gain nothing by accusing it.
     Accused,
 }
 
@@ -59,10 +59,13 @@ impl Near {
         }
         (self.made, self.rings) = (Some((list.clone(), now)), Default::default());
         let tree = list.tree(slot);
-        // Members at the leader's address answer soonest, but would fill the link that its own sends need.
+        // Members in the leader's own site answer soonest, but may fill the link that its own sends need.
         let own = me.address.ip();
-        let shares_link = |peer| list.peer(peer).address.ip() == own && !own.is_loopback();
-        for &peer in tree.members().iter().filter(|&&it| !shares_link(it)) {
+        let shares_link = |peer: &Peer| {
+            peer.address.ip() == own && !own.is_loopback()
+                || liveness.is_in_same_site(&peer.identity)
+        };
+        for &peer in tree.members().iter().filter(|&&it| !shares_link(list.peer(it))) {
             let Some(round_trip) = liveness.round_trip(&list.peer(peer).identity) else { continue };
             for (ring, _) in self.rings.iter_mut().zip(RADII).filter(|it| round_trip <= it.1) {
                 let start = ring.last().map_or(0.0, |it| it.1);

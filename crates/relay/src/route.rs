@@ -100,7 +100,7 @@ impl Routes {
         Self { list: member.map(|(list, _)| list), me, forward_to, ..Self::default() }
     }
 
-    /// The slots that are close enough to the tip for late permits and witnesses. A seat may lag by a few rounds.
+    /// The slots that are close enough to the tip for late permits and monitors. A seat may lag by a few rounds.
     pub(super) fn slots_around(&self, tip: u64) -> u64 {
         ROUNDS_AROUND_TIP * self.timing.length_at(tip).seats()
     }
@@ -130,8 +130,8 @@ impl Routes {
         Self { few_old_members: are_few.then(|| Arc::new(old)), ..self }
     }
 
-    /// Whether `leader` sends `slot` through relays near itself, and holds parity back. It then makes up for
-    /// lost fragments itself. In a small cluster, too few members are near, and a set costs little.
+    /// Whether `leader` sends `slot` through relays near itself. It then makes up for lost fragments itself.
+    /// In a small cluster, too few members are near.
     pub fn steers(&self, leader: &PublicKey, slot: u64) -> bool {
         self.members(slot) > FEW_MEMBERS
             && self.few_old_members.as_ref().is_some_and(|old| !old.contains(leader))

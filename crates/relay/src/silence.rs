@@ -11,13 +11,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use keelway_backoff::Backoff;
 use keelway_fragment::{Positions, SetKey};
 use keelway_signature::PublicKey;
 
-use crate::hearing::Verdict;
+use crate::delivery_check::Verdict;
+use crate::monitor::REPORT_GAP;
 use crate::near::Standing;
 use crate::route::fragment_id;
-use crate::witness::REPORT_GAP;
 
 /// An echo may be this late: a relay gathers a run, and may first have to end a round.
 const MARGIN: Duration = Duration::from_millis(30);
@@ -31,8 +32,8 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(600);
 
 /// Nothing can clear a relay while another sends its fragments too, so an accusation lasts for about a turn.
 const HIDES_FOR: Duration = Duration::from_secs(2);
-/// Each time that most witnesses lack its fragment, a relay is left to the tree's duty for twice as long, from [`HIDES_FOR`] up to this.
-const MOST_SHUNNED: Duration = Duration::from_secs(64);
+/// Each time that most monitors lack its fragment, a relay is left to the tree's duty for twice as long.
+const SHUNNED: Backoff = Backoff { first: HIDES_FOR, longest: Duration::from_secs(64) };
 /// A silent relay is tried again after twice as long each time, up to this.
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
 /// An echo that is later than this shows that other leaders fill the relay's upload.
@@ -57,12 +58,12 @@ struct Relay {
     /// Of its first fragment since its last echo: when that was sent, and when its echo is due.
     unanswered: Option<(Duration, Duration)>,
     has_echoed: bool,
-    /// Whether witnesses had the last of its fragments that they have judged.
+    /// Whether monitors had the last of its fragments that they have judged.
     is_seen: bool,
     last_sent_at: Duration,
     /// Until when its upload is probably full, going by its last echo.
     late_until: Duration,
-    /// If witnesses lacked its last fragments: the slot and run of the first, and when that was found.
+    /// If monitors lacked its last fragments: the slot and run of the first, and when that was found.
     doubted: Option<((u64, u32), Duration)>,
     hides_until: Duration,
     /// From when, and for how long.
@@ -205,7 +206,7 @@ impl Silence {
         true
     }
 
-    /// Notes what the witnesses say of a fragment. A run leaves in one batch and a report has many runs,
+    /// Notes what the monitors say of a fragment. A run leaves in one batch and a report has many runs,
     /// and either may be lost as one. So doubts count only if they last for two of each.
     pub fn on_verdict(&mut self, key: SetKey, position: u8, verdict: Verdict, now: Duration) {
         let expected = self.sets.get(&key).and_then(|set| set.positions.get(usize::from(position)));
@@ -222,12 +223,12 @@ impl Silence {
                     relay.hides_until = now + HIDES_FOR;
                 }
             }
-            Verdict::Seen | Verdict::Unwitnessed => relay.doubted = None,
+            Verdict::Seen | Verdict::Unmonitored => relay.doubted = None,
         }
         let (since, lasts) = relay.shunned;
-        if matches!(verdict, Verdict::Hidden | Verdict::Unwitnessed) && now >= since + lasts {
-            let is_repeat = now < since + 2 * MOST_SHUNNED;
-            relay.shunned = (now, (2 * lasts * is_repeat.into()).clamp(HIDES_FOR, MOST_SHUNNED));
+        if matches!(verdict, Verdict::Hidden | Verdict::Unmonitored) && now >= since + lasts {
+            let is_repeat = now < since + 2 * SHUNNED.longest;
+            relay.shunned = (now, SHUNNED.after(lasts * is_repeat.into()));
         }
     }
 
@@ -254,7 +255,7 @@ impl Silence {
         self.relay(identity).is_some_and(|it| it.is_retried(now))
     }
 
-    /// Whether the member has lately sent fragments to the leader that the witnesses lacked.
+    /// Whether the member has lately sent fragments to the leader that the monitors lacked.
     pub fn hides(&self, identity: &PublicKey, now: Duration) -> bool {
         self.relay(identity).is_some_and(|it| now < it.hides_until)
     }
@@ -386,10 +387,10 @@ mod tests {
     }
 
     #[test]
-    fn a_relay_is_proven_only_while_the_witnesses_had_its_last_fragment() {
+    fn a_relay_is_proven_only_while_the_monitors_had_its_last_fragment() {
         let (mut silence, (key, position, _)) = (with_a_silent_relay(), fragment(50, 1));
         assert!(!silence.is_proven(&RELAYS[1], 60 * MS), "an echo proves nothing");
-        for doubt in [Verdict::Doubted, Verdict::Hidden, Verdict::Unwitnessed] {
+        for doubt in [Verdict::Doubted, Verdict::Hidden, Verdict::Unmonitored] {
             for verdict in [Verdict::Seen, doubt] {
                 silence.on_verdict(key, position, verdict, 60 * MS);
                 assert_eq!(silence.is_proven(&RELAYS[1], 60 * MS), verdict == Verdict::Seen);

@@ -26,13 +26,13 @@ impl Relay {
     }
 
     /// Says of which sets [`Self::inspect`] must see even the duplicates: the node's own for their echoes, those
-    /// that it is a witness of, and the tap's.
+    /// that it is a monitor of, and the tap's.
     pub fn watched_sets(&self) -> impl Fn(SetKey) -> bool + use<> {
         let shared = Arc::downgrade(&self.0.shared);
         move |key| {
             shared.upgrade().is_some_and(|shared| {
                 shared.is_own(key.slot)
-                    || shared.is_witness_of(key.slot)
+                    || shared.is_monitor_of(key.slot)
                     || shared.tap.get().is_some_and(|tap| tap.watches(key))
             })
         }

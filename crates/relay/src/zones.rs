@@ -1,4 +1,4 @@
-//! Which members are in which zone, by their own word, and how a zone's members share its lane.
+//! Which members are in which zone, as they say themselves, and how a zone's members share its lane.
 
 use std::collections::BTreeMap;
 

@@ -1,5 +1,7 @@
 //! A leader's choices, in virtual time.
 
+mod common;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,36 +9,15 @@ use std::time::Duration;
 use keelway_fragment::SetKey;
 use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{Peer, PeerIndex, PeerList, Upload};
-use keelway_relay::{
-    Hop, Leading, Liveness, Own, PROBE_AHEAD, PROBE_INTERVAL, PermitKeys, Routes, Turn,
-};
+use keelway_relay::{Hop, Leading, Liveness, PROBE_AHEAD, PROBE_INTERVAL, Routes, Turn};
 use keelway_signature::PublicKey;
 use keelway_types::SlotLength;
+
+use crate::common::{Fragment, OneKey, identity};
 
 const MS: Duration = Duration::from_millis(1);
 const ROUND_TRIP_MS: u32 = 20;
 const NEXT: PeerIndex = 1;
-
-#[derive(Clone, Copy, Debug)]
-struct Fragment(SetKey, u8);
-
-impl Own for Fragment {
-    fn place(&self) -> (SetKey, u8) {
-        (self.0, self.1)
-    }
-
-    fn is_data(&self) -> bool {
-        self.1 < 32
-    }
-
-    fn tag(&self) -> u64 {
-        0
-    }
-}
-
-fn identity(member: PeerIndex) -> PublicKey {
-    PublicKey([member as u8; 32])
-}
 
 /// Member 0 leads until slot 7, and then [`NEXT`].
 fn schedule(slot: u64) -> Option<PublicKey> {
@@ -45,18 +26,6 @@ fn schedule(slot: u64) -> Option<PublicKey> {
 
 fn set(slot: u64, number: u32) -> Vec<Fragment> {
     (0..64).map(|position| Fragment(SetKey { slot, index: 32 * number }, position)).collect()
-}
-
-struct OneKey;
-
-impl PermitKeys for OneKey {
-    fn outgoing(&self, _: &PublicKey) -> Option<[u8; 16]> {
-        Some([1; 16])
-    }
-
-    fn incoming(&self, _: &PublicKey) -> Option<[u8; 16]> {
-        None
-    }
 }
 
 /// Member 0 among 30 equal ones, which have all answered its probes.

@@ -1,4 +1,6 @@
-//! A leader that steers, in virtual time: its near relays, and the parity that it holds back.
+//! A leader that steers, in virtual time: its near relays.
+
+mod common;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,11 +8,12 @@ use std::time::Duration;
 
 use keelway_fragment::SetKey;
 use keelway_peers::{Peer, PeerIndex, PeerList};
-use keelway_relay::{Hop, Leading, Own, PermitKeys, Routes, Turn, Witness};
-use keelway_signature::PublicKey;
+use keelway_relay::{Hop, Leading, RelayMonitor, Routes, Turn};
 use keelway_types::SlotLength;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+
+use crate::common::{Fragment, OneKey, identity};
 
 const MS: Duration = Duration::from_millis(1);
 const MEMBERS: PeerIndex = 200;
@@ -22,39 +25,6 @@ const START_MS: u32 = 200;
 const SET_MS: u32 = 4;
 /// When the fiftieth set leaves.
 const FAULT_MS: u32 = START_MS + 50 * SET_MS;
-
-#[derive(Clone, Copy)]
-struct Fragment(SetKey, u8);
-
-impl Own for Fragment {
-    fn place(&self) -> (SetKey, u8) {
-        (self.0, self.1)
-    }
-
-    fn is_data(&self) -> bool {
-        self.1 < 32
-    }
-
-    fn tag(&self) -> u64 {
-        0
-    }
-}
-
-struct OneKey;
-
-impl PermitKeys for OneKey {
-    fn outgoing(&self, _: &PublicKey) -> Option<[u8; 16]> {
-        Some([1; 16])
-    }
-
-    fn incoming(&self, _: &PublicKey) -> Option<[u8; 16]> {
-        None
-    }
-}
-
-fn identity(member: PeerIndex) -> PublicKey {
-    PublicKey([member as u8; 32])
-}
 
 fn round_trip_ms(member: PeerIndex) -> u32 {
     if member < FIRST_FAR { 4 } else { 100 }
@@ -111,7 +81,7 @@ fn lead(mut conduct: impl FnMut(PeerIndex, u32) -> Conduct) -> (Vec<Set>, usize)
     let (mut leading, mut turn) = (Leading::default(), Turn::new(&routes, &schedule));
     let (mut sets, mut rng) = (vec![Set::default(); SETS as usize], StdRng::seed_from_u64(1));
     let (mut answers, mut echoes, mut reports, mut probes) = (vec![], vec![], vec![], 0);
-    let mut summonses = BTreeMap::<_, Vec<_>>::new();
+    let mut monitor_requests = BTreeMap::<_, Vec<_>>::new();
     for (ms, now) in (0..START_MS + SETS * SET_MS + 700).map(|ms| (ms, ms * MS)) {
         for (to, probe) in leading.liveness.due(&list, &identity(0), now) {
             answers.push((ms + round_trip_ms(to), probe.answer(&identity(to)).unwrap()));
@@ -121,8 +91,8 @@ fn lead(mut conduct: impl FnMut(PeerIndex, u32) -> Conduct) -> (Vec<Set>, usize)
         let number = ms.checked_sub(START_MS).filter(|it| it % SET_MS == 0).map(|it| it / SET_MS);
         if let Some(number) = number.filter(|&it| it < SETS) {
             let key = SetKey { slot: u64::from(number / 10 * 16), index: number % 10 * 32 };
-            let new = leading.summon(key.slot, &mut turn, &mut rng, now);
-            summonses.entry(key.slot).or_default().extend(new);
+            let new = leading.choose_monitors(key.slot, &mut turn, &mut rng, now);
+            monitor_requests.entry(key.slot).or_default().extend(new);
             let send = |it| Some((leading.send(&it, &mut turn, now)?, it));
             let sent =
                 Vec::from_iter((0..64).map(|position| Fragment(key, position)).filter_map(send));
@@ -142,12 +112,12 @@ fn lead(mut conduct: impl FnMut(PeerIndex, u32) -> Conduct) -> (Vec<Set>, usize)
             }
             if !matches!(conduct, Conduct::Withholds | Conduct::Hides) {
                 set.passed_on.entry(position).or_insert(ms - START_MS - number * SET_MS);
-                for (to, summons) in &summonses[&key.slot] {
-                    let mut witness = Witness::default();
-                    witness.on_summons(summons, now);
-                    witness.on_fragment(key, position);
+                for (to, request) in &monitor_requests[&key.slot] {
+                    let mut monitor = RelayMonitor::default();
+                    monitor.on_request(request, now);
+                    monitor.on_fragment(key, position);
                     let at = left_at + round_trip_ms(relay).max(round_trip_ms(*to));
-                    reports.extend(witness.take_reports().into_iter().map(|it| (at, it)));
+                    reports.extend(monitor.take_reports().into_iter().map(|it| (at, it)));
                 }
             }
         }
@@ -161,15 +131,13 @@ fn lead(mut conduct: impl FnMut(PeerIndex, u32) -> Conduct) -> (Vec<Set>, usize)
 }
 
 #[test]
-fn in_the_calm_near_relays_get_46_positions_of_each_set_and_nobody_is_probed_again() {
+fn in_the_calm_near_relays_get_all_of_each_set_and_nobody_is_probed_again() {
     let (sets, probes) = lead(|_, _| Conduct::PassesOn);
-    assert_eq!(sets[0].relays.len(), 64, "no relay is proven yet");
-    // The far witnesses take 100 ms to prove the first relays.
-    for set in &sets[35..] {
-        assert_eq!((set.relays.len(), set.near()), (46, 46));
+    for set in &sets {
+        assert_eq!((set.relays.len(), set.near()), (64, 64));
         assert!(BTreeSet::from_iter(&set.relays).len() >= 12);
     }
-    assert_eq!((sets[199].direct, probes), (Some(46), 0));
+    assert_eq!((sets[199].direct, probes), (Some(40), 0));
 }
 
 #[test]
@@ -198,17 +166,17 @@ fn near_relays_that_all_send_only_to_the_leader_lose_no_set_and_the_tree_takes_o
     assert!(sets[100..].iter().all(|set| set.positions_within(0) >= 44));
 }
 
+/// Bug 10360. Only what has left at once counts, since the leader may die before it can send more.
 #[test]
-fn the_more_is_lost_the_less_is_held_back() {
-    let sent = [0.04, 0.12, 0.2].map(|loss| {
-        let mut rng = StdRng::seed_from_u64(2);
-        let (sets, _) = lead(|_, _| {
-            [Conduct::PassesOn, Conduct::Withholds][usize::from(rng.random_bool(loss))]
-        });
-        assert!(sets[100..].iter().all(|set| set.positions_within(0) >= 38));
-        sets[100..].iter().map(|set| set.relays.len()).sum::<usize>() / 100
-    });
-    assert!(matches!(sent, [46..=48, 52..=60, 63..=65]), "{sent:?}");
+fn a_set_outlives_its_leader_when_a_fifth_is_suddenly_lost_or_a_third_of_the_relays_withhold() {
+    let mut rng = StdRng::seed_from_u64(2);
+    let conduct = |is_lost| if is_lost { Conduct::Withholds } else { Conduct::PassesOn };
+    let lossy = lead(|_, ms| conduct(ms >= FAULT_MS && rng.random_bool(0.2)));
+    let withheld = lead(|relay, ms| conduct(ms >= FAULT_MS && relay % 3 == 0));
+    for (sets, _) in [lossy, withheld] {
+        let least = sets.iter().map(|set| set.positions_within(0)).min();
+        assert!(least >= Some(36), "{least:?}");
+    }
 }
 
 #[test]
@@ -225,7 +193,7 @@ fn a_leader_steers_only_in_a_large_cluster_with_few_members_of_the_last_release(
 }
 
 #[test]
-fn each_seat_has_its_own_next_leader_and_its_own_witnesses() {
+fn each_seat_has_its_own_next_leader_and_its_own_monitors() {
     // Member 0 has the first two seats until round 2, and then members 100 and 101 have them.
     let schedule = |slot: u64| match slot % 16 {
         0 | 1 if slot < 32 => Some(identity(0)),
@@ -234,20 +202,20 @@ fn each_seat_has_its_own_next_leader_and_its_own_witnesses() {
     let ((_, routes), mut leading) = (cluster(MEMBERS, 0), Leading::default());
     let (mut turn, mut rng) = (Turn::new(&routes, &schedule), StdRng::seed_from_u64(1));
     for (slot, next) in [(1, 101), (0, 100), (17, 101), (16, 100)] {
-        assert_eq!(leading.summon(slot, &mut turn, &mut rng, MS).len(), 9);
+        assert_eq!(leading.choose_monitors(slot, &mut turn, &mut rng, MS).len(), 9);
         let fragment = Fragment(SetKey { slot, index: 0 }, 0);
         let hop = leading.send(&fragment, &mut turn, MS).unwrap();
         assert_eq!(leading.direct(&[(hop, &fragment)], &mut turn, MS).unwrap().0, next);
     }
 }
 
-/// Bug 10120. Lying witnesses make every set look lost, and such repeats took the upload from the next leader.
+/// Bug 10120. Lying monitors make every set look lost, and such repeats took the upload from the next leader.
 #[test]
 fn a_fragment_that_has_an_understudy_is_repeated_only_if_it_has_not_come_back() {
     let ((_, routes), schedule) = (cluster(32, 0), |_| Some(identity(0)));
     let (mut leading, mut turn) = (Leading::default(), Turn::new(&routes, &schedule));
-    let summonses = leading.summon(0, &mut turn, &mut StdRng::seed_from_u64(1), MS);
-    // Each set with when it leaves, and how many of its positions come back and reach the witnesses.
+    let monitor_requests = leading.choose_monitors(0, &mut turn, &mut StdRng::seed_from_u64(1), MS);
+    // Each set with when it leaves, and how many of its positions come back and reach the monitors.
     // The first has every relay accused, and the last shows how long a set takes.
     for (index, ms, back, seen) in
         [(0, 1, 64, 1), (32, 400, 64, 0), (64, 400, 0, 0), (96, 400, 64, 64)]
@@ -259,36 +227,53 @@ fn a_fragment_that_has_an_understudy_is_repeated_only_if_it_has_not_come_back() 
         let routed = Vec::from_iter(fragments.iter().filter_map(send));
         assert_eq!(leading.understudies(&routed, &turn, now).is_empty(), index == 0);
         (0..back).for_each(|position| leading.on_echo(key, position, 0, now));
-        for (_, summons) in &summonses {
-            let mut witness = Witness::default();
-            witness.on_summons(summons, now);
-            (0..seen).for_each(|position| _ = witness.on_fragment(key, position));
-            witness.take_reports().iter().for_each(|it| leading.on_report(it, now));
+        for (_, request) in &monitor_requests {
+            let mut monitor = RelayMonitor::default();
+            monitor.on_request(request, now);
+            (0..seen).for_each(|position| _ = monitor.on_fragment(key, position));
+            monitor.take_reports().iter().for_each(|it| leading.on_report(it, now));
         }
     }
     let repeated = leading.overdue(&mut turn, 420 * MS).into_iter().map(|it| it.1.0.index);
     assert_eq!(BTreeSet::from_iter(repeated), BTreeSet::from([64]));
 }
 
-/// Bug 10140.
-#[test]
-fn no_member_at_the_leaders_own_address_is_a_near_relay() {
-    // Ten members share each address, and only those of the first two answer soon.
-    let peer = |n| Peer::new(identity(n), ([10, 0, 0, n as u8 / 10], 1 + n).into(), 1);
+/// The members below 20 that member 0 names as near relays. Before each of two turns, they answer its probes after
+/// the time that `took` gives for the turn and the member. The others are far.
+fn named_near(
+    address: fn(PeerIndex) -> u8,
+    took: fn(u32, PeerIndex) -> Duration,
+) -> BTreeSet<PeerIndex> {
+    let peer = |n| Peer::new(identity(n), ([10, 0, 0, address(n)], 1 + n).into(), 1);
     let list = Arc::new(PeerList::new((0..MEMBERS).map(peer).collect()).unwrap());
     let routes = Routes::new(Some((list.clone(), identity(0))), Vec::new())
         .with_permit_keys(Arc::new(OneKey))
         .with_old_members(BTreeSet::new());
     let (mut leading, schedule) = (Leading::default(), |_| Some(identity(0)));
-    for now in (0..20).map(|ms| ms * MS) {
-        for (to, probe) in leading.liveness.due(&list, &identity(0), now) {
-            let took = if to < 20 { 2 * MS } else { 100 * MS };
-            leading.liveness.on_answer(&probe.answer(&identity(to)).unwrap(), now + took);
+    for turn in 0..2 {
+        leading.liveness.forget_if_stale(turn * 10_000 * MS);
+        for now in (0..20).map(|ms| (turn * 10_000 + ms) * MS) {
+            for (to, probe) in leading.liveness.due(&list, &identity(0), now) {
+                let took = if to < 20 { took(turn, to) } else { 100 * MS };
+                leading.liveness.on_answer(&probe.answer(&identity(to)).unwrap(), now + took);
+            }
         }
     }
     let (mut turn, key) = (Turn::new(&routes, &schedule), SetKey { slot: 0, index: 0 });
-    let hops = (0..64).filter_map(|at| leading.send(&Fragment(key, at), &mut turn, 200 * MS));
+    let hops = (0..64).filter_map(|at| leading.send(&Fragment(key, at), &mut turn, 10_200 * MS));
     let named = hops.filter(|it| matches!(it, Hop::Substitute(_))).filter_map(Hop::peer);
-    let named = BTreeSet::from_iter(named.filter(|&it| it < 20));
-    assert_eq!(named, BTreeSet::from_iter(10..20));
+    named.filter(|&it| it < 20).collect()
+}
+
+/// Bug 10140.
+#[test]
+fn no_member_at_the_leaders_own_address_is_a_near_relay() {
+    assert_eq!(named_near(|it| it as u8 / 10, |_, _| 4 * MS), BTreeSet::from_iter(10..20));
+}
+
+/// Bug 10140.
+#[test]
+fn no_member_in_the_leaders_own_site_is_a_near_relay_even_once_it_answers_late() {
+    let took = |turn, member| if turn == 0 && member < 10 { MS / 2 } else { 4 * MS };
+    assert_eq!(named_near(|it| it as u8, took), BTreeSet::from_iter(10..20));
 }

@@ -9,8 +9,8 @@ use keelway_intake::{Origin, Permit, RelaySource, Relayed};
 use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{FragmentId, Peer, PeerIndex, PeerList, Upload, Zone};
 use keelway_relay::{
-    Compass, Duty, FULL_BLOCK_FRAGMENTS, Hop, Leading, PermitKeys, Quotas, RelayQueue, Routes,
-    Testimony, Turn, Uplink, Witness,
+    Duty, FULL_BLOCK_FRAGMENTS, Hop, Leading, MonitorMessage, PermitKeys, Quotas, RelayMonitor,
+    RelayQueue, Routes, Turn, Uplink, ZoneFinder,
 };
 use keelway_signature::PublicKey;
 use rand::SeedableRng;
@@ -246,36 +246,37 @@ fn a_leader_whose_upload_is_behind_opens_no_lane() {
 
 #[test]
 fn a_node_that_restarts_into_a_busy_minute_keeps_its_zone() {
-    let (list, mut compass, zone) = (list(300), Compass::default(), Zone::around(&identity(70)));
-    compass.resume(&list, &zone);
+    let (list, mut zone_finder, zone) =
+        (list(300), ZoneFinder::default(), Zone::around(&identity(70)));
+    zone_finder.resume(&list, &zone);
     for now in (0..2000).map(|step| step * 100 * MS) {
-        for (to, probe) in compass.due((&list, 200), SLOT, now) {
+        for (to, probe) in zone_finder.due((&list, 200), SLOT, now) {
             let is_near = to >= if now.as_secs() < 55 { 100 } else { 70 };
             let round_trip = if is_near { 10 * MS } else { 90 * MS };
-            compass.on_answer(&probe.answer(&identity(to)).unwrap(), now + round_trip);
+            zone_finder.on_answer(&probe.answer(&identity(to)).unwrap(), now + round_trip);
         }
-        assert_eq!(compass.zone().as_ref(), Some(&zone), "after {now:?}");
+        assert_eq!(zone_finder.zone().as_ref(), Some(&zone), "after {now:?}");
     }
 }
 
 #[test]
 fn a_node_names_its_zone_after_the_largest_stake_near_it() {
-    let (list, mut compass, mut now) = (list(300), Compass::default(), Duration::ZERO);
+    let (list, mut zone_finder, mut now) = (list(300), ZoneFinder::default(), Duration::ZERO);
     let mut zone_with = |round_trip_ms: &dyn Fn(PeerIndex) -> u32| {
         for step in 0..7000 {
             // Two probes of three are lost.
             for (to, probe) in
-                compass.due((&list, 200), SLOT, now).into_iter().filter(|_| step % 3 == 0)
+                zone_finder.due((&list, 200), SLOT, now).into_iter().filter(|_| step % 3 == 0)
             {
-                compass
+                zone_finder
                     .on_answer(&probe.answer(&identity(to)).unwrap(), now + round_trip_ms(to) * MS);
                 let mut forged = probe.answer(&identity(to)).unwrap().to_bytes();
                 forged[48..].fill(0);
-                compass.on_answer(&keelway_relay::Probe::parse(&forged).unwrap(), now);
+                zone_finder.on_answer(&keelway_relay::Probe::parse(&forged).unwrap(), now);
             }
             now += 100 * MS;
         }
-        compass.zone().unwrap()
+        zone_finder.zone().unwrap()
     };
     let around = |member| Zone::around(&identity(member));
     assert_eq!(zone_with(&|_| 90), around(200));
@@ -285,8 +286,8 @@ fn a_node_names_its_zone_after_the_largest_stake_near_it() {
 }
 
 /// Leads a set each millisecond among 100 members. Every fragment comes back after 10 ms, and the
-/// witness in a seat gets it then if it `sees` its relay's. Returns all relays of each set's positions.
-fn lead_before_witnesses(sees: fn(u8, PeerIndex) -> bool) -> Vec<[Vec<PeerIndex>; 64]> {
+/// monitor in a seat gets it then if it `sees` its relay's. Returns all relays of each set's positions.
+fn lead_before_monitors(sees: fn(u8, PeerIndex) -> bool) -> Vec<[Vec<PeerIndex>; 64]> {
     let (leader, mut leading) = (node(&view(100, zone), LEADER), Leading::default());
     let (mut turn, mut rng) = (Turn::new(&leader, &schedule), StdRng::seed_from_u64(1));
     for (to, probe) in (0..2)
@@ -295,13 +296,13 @@ fn lead_before_witnesses(sees: fn(u8, PeerIndex) -> bool) -> Vec<[Vec<PeerIndex>
     {
         leading.liveness.on_answer(&probe.answer(&identity(to)).unwrap(), 10 * MS);
     }
-    let summon = |(_, summons): (_, Testimony)| {
-        let mut witness = Witness::default();
-        witness.on_summons(&summons, Duration::ZERO);
-        (summons.seat, witness)
+    let choose_monitors = |(_, request): (_, MonitorMessage)| {
+        let mut monitor = RelayMonitor::default();
+        monitor.on_request(&request, Duration::ZERO);
+        (request.seat, monitor)
     };
-    let summonses = leading.summon(SLOT, &mut turn, &mut rng, Duration::ZERO);
-    let mut witnesses = Vec::from_iter(summonses.into_iter().map(summon));
+    let monitor_requests = leading.choose_monitors(SLOT, &mut turn, &mut rng, Duration::ZERO);
+    let mut monitors = Vec::from_iter(monitor_requests.into_iter().map(choose_monitors));
     let (mut relays, mut flying) = (vec![[const { Vec::new() }; 64]; 100], Vec::new());
     for ms in 0..500 {
         let set = Vec::from_iter(
@@ -319,18 +320,18 @@ fn lead_before_witnesses(sees: fn(u8, PeerIndex) -> bool) -> Vec<[Vec<PeerIndex>
         }
         for (_, relay, key, position) in flying.extract_if(.., |it| it.0 <= ms) {
             leading.on_echo(key, position, 0, ms * MS);
-            let seeing = witnesses.iter_mut().filter(|it| sees(it.0, relay));
+            let seeing = monitors.iter_mut().filter(|it| sees(it.0, relay));
             seeing.for_each(|it| _ = it.1.on_fragment(key, position));
         }
-        let reports = witnesses.iter_mut().flat_map(|it| it.1.take_reports());
+        let reports = monitors.iter_mut().flat_map(|it| it.1.take_reports());
         reports.for_each(|it| leading.on_report(&it, ms * MS));
     }
     relays
 }
 
 #[test]
-fn relays_that_send_only_to_the_leader_hide_no_set_though_most_witnesses_cover_for_them() {
-    let sets = lead_before_witnesses(|seat, relay| seat < 6 || relay % 2 == 0);
+fn relays_that_send_only_to_the_leader_hide_no_set_though_most_monitors_cover_for_them() {
+    let sets = lead_before_monitors(|seat, relay| seat < 6 || relay % 2 == 0);
     let by_honest =
         |set: &[Vec<_>; 64]| set.iter().filter(|it| it.iter().any(|relay| relay % 2 == 0)).count();
     let positions = Vec::from_iter(sets.iter().map(by_honest));
@@ -338,12 +339,12 @@ fn relays_that_send_only_to_the_leader_hide_no_set_though_most_witnesses_cover_f
 }
 
 #[test]
-fn witnesses_that_lie_take_no_fragment_from_a_relay_and_a_few_or_silent_ones_add_no_copy() {
-    let calm = lead_before_witnesses(|_, _| true);
+fn monitors_that_lie_take_no_fragment_from_a_relay_and_a_few_or_silent_ones_add_no_copy() {
+    let calm = lead_before_monitors(|_, _| true);
     assert!(calm.as_flattened().iter().all(|relays| relays.len() == 1));
-    assert!(lead_before_witnesses(|seat, relay| seat >= 2 || relay % 2 == 0) == calm);
-    assert!(lead_before_witnesses(|seat, _| seat >= 5) == calm);
-    let (framed, list) = (lead_before_witnesses(|_, relay| relay % 3 == 0), list(100));
+    assert!(lead_before_monitors(|seat, relay| seat >= 2 || relay % 2 == 0) == calm);
+    assert!(lead_before_monitors(|seat, _| seat >= 5) == calm);
+    let (framed, list) = (lead_before_monitors(|_, relay| relay % 3 == 0), list(100));
     for (number, relays) in (0..).zip(framed.as_flattened()) {
         assert!(
             [LEADER, relays[0]].contains(&list.tree(SLOT).first_hop(id(SLOT, number)).unwrap())

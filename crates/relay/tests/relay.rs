@@ -12,7 +12,9 @@ use keelway_fragment::{
 };
 use keelway_intake::{Origin, Packet, Permit, RelaySource, Relayed};
 use keelway_peers::{Counter, Counters, FragmentId, Peer, PeerList, Upload};
-use keelway_relay::{ECHO_WAIT, Hop, Liveness, PermitKeys, Probe, Relay, Routes, Slots, Testimony};
+use keelway_relay::{
+    ECHO_WAIT, Hop, Liveness, MonitorMessage, PermitKeys, Probe, Relay, Routes, Slots,
+};
 use keelway_signature::{Keypair, PublicKey};
 
 const TIP: u64 = 100;
@@ -341,7 +343,7 @@ impl PermitKeys for OneKey {
     }
 }
 
-/// Node 0 leads a set among 79 members that answer probes, and as witnesses report all of it.
+/// Node 0 leads a set among 79 members that answer probes, and as monitors report all of it.
 /// Returns the positions that it sent, in order.
 fn sent_by_leader(echo: fn(&[u8]) -> Option<Vec<u8>>) -> Vec<u8> {
     let members = Vec::from_iter((0..80).map(|_| listener("127.0.0.1:0")));
@@ -366,10 +368,10 @@ fn sent_by_leader(echo: fn(&[u8]) -> Option<Vec<u8>>) -> Vec<u8> {
                         sent.push(fragment.position());
                         echo(fragment.bytes())
                     }
-                    Err(_) if let Some(mut summons) = Testimony::parse(&buffer[..length]) => {
-                        summons.sets = vec![(0, (0..64).collect())];
-                        let text = [b"keelway=", &summons.seal(&[1; 16])[8..]].concat();
-                        Testimony::parse(&text).map(|report| report.seal(&[1; 16]))
+                    Err(_) if let Some(mut request) = MonitorMessage::parse(&buffer[..length]) => {
+                        request.sets = vec![(0, (0..64).collect())];
+                        let text = [b"keelway=", &request.seal(&[1; 16])[8..]].concat();
+                        MonitorMessage::parse(&text).map(|report| report.seal(&[1; 16]))
                     }
                     Err(_) => Probe::parse(&buffer[..length])
                         .and_then(|it| it.answer(&key(node).public()))
@@ -399,7 +401,7 @@ fn a_forged_echo_does_not_hide_a_lost_set() {
 }
 
 #[test]
-fn a_witness_reports_only_ticketed_fragments_of_a_near_slot_whose_leader_has_summoned_it() {
+fn a_monitor_reports_only_ticketed_fragments_of_a_near_slot_whose_leader_has_monitored_it() {
     let (leader, address) = listener("127.0.0.1:0");
     let (relay, _) = start(one_of_two(1, address).with_permit_keys(Arc::new(OneKey)));
     let mut datagrams = Vec::new();
@@ -408,7 +410,7 @@ fn a_witness_reports_only_ticketed_fragments_of_a_near_slot_whose_leader_has_sum
         let mut sets =
             BlockEncoder::new(plan).finish(&key(0), Shape::STANDARD, &[0; 100]).collect::<Vec<_>>();
         let (fragments, ticketed) = (sets.remove(0).fragments, Origin::Ticketed(address, 0));
-        datagrams.push((Testimony::summons(slot, 3).seal(&permit_key), ticketed));
+        datagrams.push((MonitorMessage::request(slot, 3).seal(&permit_key), ticketed));
         datagrams.push((fragments[5].to_vec(), ticketed));
         datagrams.push((fragments[6].to_vec(), Origin::Network(address)));
     }
@@ -416,7 +418,7 @@ fn a_witness_reports_only_ticketed_fragments_of_a_near_slot_whose_leader_has_sum
     let packets =
         datagrams.iter().map(|&(ref bytes, origin)| Packet { bytes, origin, received_unix });
     assert_eq!(relay.inspect(&mut packets.collect(), 1), 3);
-    let report = Testimony::parse(&receive(&leader)).unwrap();
+    let report = MonitorMessage::parse(&receive(&leader)).unwrap();
     assert_eq!((report.slot, report.seat), (TIP, 3));
     assert_eq!(report.sets, [(0, [5].into_iter().collect())]);
     // Otherwise it would lack all that comes after a set's k-th fragment.

@@ -1,7 +1,7 @@
 //! Limits how much of the log an outage's old blocks may take.
 //!
 //! One outage may take half of the log. Only logged bytes spend that: the size in an offer is a
-//! peer's word, and decides about that offer alone. A spent budget is renewed once the window has
+//! peer's claim, and decides about that offer alone. A spent budget is renewed once the window has
 //! moved on, if consumers have read what it brought.
 
 use std::ops::Range;

@@ -1,6 +1,6 @@
 //! Which slots must not end yet, because a partner that delivers has offered them.
 //!
-//! An offer is only a partner's word. It counts while the partner has given checked bytes of
+//! An offer is only a partner's claim. It counts while the partner has given checked bytes of
 //! slots that are as old, goes on giving, and has failed no offer since. So giving live sets holds
 //! no old slot open.
 

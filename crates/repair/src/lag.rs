@@ -21,13 +21,13 @@ use super::{Action, Repairer, View};
 const MOST_LAG: Duration = Duration::from_secs(4);
 const BEHIND_AFTER: Duration = Duration::from_secs(1);
 /// In a larger cluster, the node asks only this many members.
-const MOST_WITNESSES: usize = 96;
+const MOST_SAMPLED: usize = 96;
 /// If a third of the members lie, one draw in millions has more liars than this.
-const MOST_LYING_WITNESSES: usize = 55;
+const MOST_SAMPLED_LIARS: usize = 55;
 /// If only half of the others' stake is ahead, one draw in millions has more of it than this.
-const MOST_WITNESSES_OF_HALF: usize = 72;
-/// A partner's word outlasts it by this long, which is more than any time on the bench.
-const WORD_LASTS: Duration = Duration::from_secs(30);
+const MOST_SAMPLED_OF_HALF: usize = 72;
+/// A partner's claim outlasts it by this long, which is more than any time on the bench.
+const CLAIM_LASTS: Duration = Duration::from_secs(30);
 /// After a cut, the node takes at most this long to find out what it has missed.
 const REJOINING_TIME: Duration = Duration::from_secs(4);
 /// Of that time, it waits this long for partners that have yet to answer.
@@ -49,7 +49,7 @@ pub enum Lag {
     /// Holds the number of slots.
     #[error("{0} slots behind its peers; check the clock, the schedule and the UDP port")]
     Behind(u64),
-    /// Likewise, on the word of peers that could be liars.
+    /// Likewise, on the claims of peers that could be liars.
     #[error(
         "its tip stands still, {0} slots behind most of the other members' stake; \
          --trust-own-tip overrides this"
@@ -57,10 +57,10 @@ pub enum Lag {
     TipStuck(u64),
 }
 
-/// The members whose word says whether the node is behind. They are drawn once for each list, so
+/// The members whose answers say whether the node is behind. They are drawn once for each list, so
 /// that liars can't have the node draw again until they are lucky.
 #[derive(Debug, Default)]
-pub(super) struct Witnesses {
+pub(super) struct LagSample {
     all: Vec<PublicKey>,
     /// Those that were far ahead at their last answer, with their newest block.
     ahead: BTreeMap<PublicKey, u64>,
@@ -80,7 +80,7 @@ pub(super) struct Witnesses {
     pub next_visit: Duration,
 }
 
-impl Witnesses {
+impl LagSample {
     fn next(&mut self) -> Option<PublicKey> {
         self.visits += 1;
         self.all.get(self.visits.checked_rem(self.all.len())?).copied()
@@ -103,7 +103,7 @@ impl Witnesses {
             let has_reached = |peer: &&PublicKey| self.ahead.get(*peer) >= Some(&slot);
             !roster.may_all_lie(self.ahead.keys().filter(has_reached))
                 || self.all.iter().filter(has_reached).count() as f64 * others_share
-                    > MOST_LYING_WITNESSES as f64
+                    > MOST_SAMPLED_LIARS as f64
         };
         let slots = BTreeSet::from_iter(self.ahead.values().copied());
         slots.into_iter().rev().find(is_vouched)
@@ -112,7 +112,7 @@ impl Witnesses {
     fn are_most_ahead(&self, roster: &Roster) -> bool {
         roster.are_most_others(self.ahead.keys())
             || self.all.iter().filter(|it| self.ahead.contains_key(it)).count()
-                > MOST_WITNESSES_OF_HALF
+                > MOST_SAMPLED_OF_HALF
     }
 
     fn is_tip_still(&mut self, view: &View, now: Duration) -> bool {
@@ -126,11 +126,11 @@ impl Witnesses {
     fn draw_if_none(&mut self, roster: &mut Roster) {
         if self.all.is_empty() && roster.list.is_weighed() {
             let draw = |_| roster.list.draw_by_weight(&mut roster.rng, |it| *it != roster.me);
-            self.all.extend((0..MOST_WITNESSES).filter_map(draw));
+            self.all.extend((0..MOST_SAMPLED).filter_map(draw));
         } else if self.all.is_empty() {
             let members = roster.list.peers().iter().map(|peer| peer.identity);
             let others = members.filter(|peer| *peer != roster.me);
-            self.all = others.choose_multiple(&mut roster.rng, MOST_WITNESSES);
+            self.all = others.choose_multiple(&mut roster.rng, MOST_SAMPLED);
         }
     }
 }
@@ -174,7 +174,7 @@ impl Repairer {
     /// How far ahead the partners are, and the peers that were ahead when they were dropped. Each comes
     /// with its newest block.
     fn leads(&mut self, view: &View, now: Duration) -> Vec<(u64, PublicKey, u64)> {
-        let Witnesses { claims, first_named, .. } = &mut self.witnesses;
+        let LagSample { claims, first_named, .. } = &mut self.lag_sample;
         let serving = self.partners.iter().filter(|partner| partner.is_serving);
         claims.extend(serving.map(|it| (it.identity, (it.newest_block, now))));
         let (mut leads, newest_block) = (Vec::new(), view.newest_block());
@@ -188,7 +188,7 @@ impl Repairer {
             });
             let lead = theirs.saturating_sub(mine);
             leads.push((lead, peer, theirs));
-            is_far(lead, view) && now < heard_at + WORD_LASTS
+            is_far(lead, view) && now < heard_at + CLAIM_LASTS
         });
         leads
     }
@@ -196,38 +196,38 @@ impl Repairer {
     fn behind(&mut self, view: &View, now: Duration, out: &mut Vec<Action>) -> Option<Lag> {
         let mut leads = self.leads(view, now);
         leads.sort_unstable_by(|a, b| b.cmp(a));
-        let witnesses = &mut self.witnesses;
-        let doubts_tip = witnesses.is_tip_still(view, now) && !view.trusts_own_tip;
+        let lag_sample = &mut self.lag_sample;
+        let doubts_tip = lag_sample.is_tip_still(view, now) && !view.trusts_own_tip;
         let alone = leads.first().filter(|it| doubts_tip && self.roster.are_most_others([&it.1]));
         let behind = alone.or(leads.get(1)).or(leads.first());
         let Some(&(behind, ..)) = behind.filter(|(lead, ..)| is_far(*lead, view)) else {
-            (witnesses.suspected_since, witnesses.reached) = (None, None);
-            witnesses.ahead.clear();
+            (lag_sample.suspected_since, lag_sample.reached) = (None, None);
+            lag_sample.ahead.clear();
             return None;
         };
-        witnesses.draw_if_none(&mut self.roster);
-        for (lead, peer, newest) in leads.into_iter().filter(|it| witnesses.all.contains(&it.1)) {
+        lag_sample.draw_if_none(&mut self.roster);
+        for (lead, peer, newest) in leads.into_iter().filter(|it| lag_sample.all.contains(&it.1)) {
             match is_far(lead, view) {
-                true => witnesses.ahead.insert(peer, newest),
-                false => witnesses.ahead.remove(&peer),
+                true => lag_sample.ahead.insert(peer, newest),
+                false => lag_sample.ahead.remove(&peer),
             };
         }
-        let has_lasted = now >= *witnesses.suspected_since.get_or_insert(now) + BEHIND_AFTER;
-        witnesses.reached = witnesses.vouched_slot(&self.roster);
-        let is_stuck = doubts_tip && witnesses.are_most_ahead(&self.roster);
-        let lag = witnesses.reached.map(|_| Lag::Behind(behind));
+        let has_lasted = now >= *lag_sample.suspected_since.get_or_insert(now) + BEHIND_AFTER;
+        lag_sample.reached = lag_sample.vouched_slot(&self.roster);
+        let is_stuck = doubts_tip && lag_sample.are_most_ahead(&self.roster);
+        let lag = lag_sample.reached.map(|_| Lag::Behind(behind));
         let lag = lag.or(is_stuck.then_some(Lag::TipStuck(behind)));
-        if has_lasted && self.catch_up.is_none() && now >= witnesses.next_visit {
-            witnesses.next_visit = now + VISIT_PERIOD;
+        if has_lasted && self.catch_up.is_none() && now >= lag_sample.next_visit {
+            lag_sample.next_visit = now + VISIT_PERIOD;
             if self.roster.list.may_all_lie(self.roster.others_weight())
-                && !std::mem::replace(&mut witnesses.has_warned, true)
+                && !std::mem::replace(&mut lag_sample.has_warned, true)
             {
                 tracing::warn!(
                     behind,
                     "peers with too little stake to be believed are ahead; check the tip"
                 );
             }
-            if let Some(peer) = witnesses.next().filter(|peer| self.position(peer).is_none()) {
+            if let Some(peer) = lag_sample.next().filter(|peer| self.position(peer).is_none()) {
                 self.visit(peer, Kind::Visitor, view, now, out);
                 let asked_from = self.roster.benched_until(&peer);
                 self.position(&peer).inspect(|&at| self.partners[at].asked_from = asked_from);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelway_backoff::Backoff;
 use keelway_signature::PublicKey;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -22,11 +23,11 @@ pub enum Fault {
 impl Fault {
     /// Silence is what a partition looks like, so its bench stays short.
     fn bench_time(self, earlier_faults: u32) -> Duration {
-        let (first_ms, doublings) = match self {
-            Self::Silent => (250, 2),
-            Self::Fruitless => (1000, 4),
+        let backoff = match self {
+            Self::Silent => Backoff::from_millis(250, 1000),
+            Self::Fruitless => Backoff::from_secs(1, 16),
         };
-        Duration::from_millis(first_ms << earlier_faults.min(doublings))
+        backoff.nth(earlier_faults)
     }
 }
 
@@ -83,7 +84,7 @@ impl Roster {
         }
     }
 
-    /// What the word of all other members counts for.
+    /// What the votes of all other members count for.
     pub fn others_weight(&self) -> u128 {
         self.list.total_weight() - self.list.weight([&self.me])
     }

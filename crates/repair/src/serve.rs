@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::{Positions, Root, WholeSet};
-use keelway_types::{ConflictKind, LeakyBucket};
+use keelway_types::{ConflictKind, LeakyBucket, SlotSet};
 
 use keelway_peers::{
     Answer, Holding, MAX_ANSWER_RANGES, MAX_OFFERED_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request,
@@ -43,11 +43,8 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
     match request {
         Request::Holdings { first_slot, salt, fingerprints } => {
             let slots = *first_slot..first_slot.saturating_add(fingerprints.len() as u64);
-            let mut holdings = store.holdings(slots.clone());
-            holdings.retain(|(slot, held)| {
-                held.fingerprint(*salt) != fingerprints[(*slot - first_slot) as usize]
-            });
-            holdings.truncate(MAX_OFFERED_SLOTS);
+            let mut holdings =
+                differing(store.holdings(slots.clone()), *first_slot, *salt, fingerprints);
             for newest in store.newest_slots().into_iter().filter(|it| !slots.contains(it)) {
                 holdings.extend(store.holdings(newest..newest + 1));
             }
@@ -57,9 +54,7 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
                 holdings
                     .push((slot, Holding { proof_kinds: 1 << kind as u8, ..Holding::default() }));
             }
-            holdings.iter_mut().for_each(|(_, held)| *held = std::mem::take(held).into_offer());
-            share_ranges(&mut holdings, *salt);
-            Answer::Holdings(holdings)
+            offer(holdings, *salt)
         }
         Request::Sets { slot, indices, held } => {
             join_sets(rebuild_sets(store, *slot, indices.clone(), held))
@@ -98,13 +93,33 @@ pub fn answer_unready(
     store: &(impl Store + ?Sized),
     has_led: impl Fn(u64) -> bool,
 ) -> Answer {
-    let Request::Holdings { first_slot, fingerprints, .. } = request else {
+    let Request::Holdings { first_slot, salt, fingerprints } = request else {
         return Answer::CatchingUp;
     };
     let polled = *first_slot..first_slot.saturating_add(fingerprints.len() as u64);
-    let Answer::Holdings(mut own) = answer(request, store) else { return Answer::CatchingUp };
-    own.retain(|(slot, _)| polled.contains(slot) && has_led(*slot));
-    if own.is_empty() { Answer::CatchingUp } else { Answer::Holdings(own) }
+    let led = SlotSet::from_iter(polled.filter(|&slot| has_led(slot)));
+    let held = led.within(0..u64::MAX).flat_map(|slots| store.holdings(slots));
+    let own = differing(held, *first_slot, *salt, fingerprints);
+    if own.is_empty() { Answer::CatchingUp } else { offer(own, *salt) }
+}
+
+/// Those of a poll's slots in which the asker holds something else.
+fn differing(
+    held: impl IntoIterator<Item = (u64, Holding)>,
+    first_slot: u64,
+    salt: u64,
+    fingerprints: &[u32],
+) -> Vec<(u64, Holding)> {
+    let differs = |(slot, held): &(u64, Holding)| {
+        held.fingerprint(salt) != fingerprints[(slot - first_slot) as usize]
+    };
+    held.into_iter().filter(differs).take(MAX_OFFERED_SLOTS).collect()
+}
+
+fn offer(mut holdings: Vec<(u64, Holding)>, salt: u64) -> Answer {
+    holdings.iter_mut().for_each(|(_, held)| *held = std::mem::take(held).into_offer());
+    share_ranges(&mut holdings, salt);
+    Answer::Holdings(holdings)
 }
 
 /// Cuts an answer to size, so that slots full of holes can't crowd out the others. A slot that
@@ -214,8 +229,10 @@ impl RateLimit {
             // A follower's ancestors take a list for each 64 blocks.
             Request::Blocks { .. } if is_transfer => Duration::from_millis(2),
             Request::Blocks { .. } => Duration::from_millis(20),
-            // Each fragment may be forged, and cost a signature check.
-            Request::TakeProof(proof) => Duration::from_millis(20 + proof.fragments.len() as u64),
+            // Each fragment may be forged, and cost a signature check. Each seat may need a proof in every round.
+            Request::TakeProof(proof) => {
+                Duration::from_millis(20 / self.seats.max(1) + proof.fragments.len() as u64)
+            }
             Request::Images { .. } => Duration::from_micros(125),
             _ => Duration::from_millis(1),
         };

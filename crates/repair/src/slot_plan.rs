@@ -50,6 +50,8 @@ pub(super) struct SlotPlan {
     /// The place in [`WAITS_MS`].
     nudges: usize,
     polls: u32,
+    /// Its leader has too many stuck slots, so it is left to the regular polls.
+    pub is_muted: bool,
     /// The peers that offered some of it and did not give that.
     failed_by: BTreeSet<PublicKey>,
     /// The kinds of which a good proof was fed to the node, once and twice. It can give another
@@ -71,6 +73,7 @@ impl SlotPlan {
             is_overtaken: false,
             nudges: 0,
             polls: 0,
+            is_muted: false,
             failed_by: BTreeSet::new(),
             proofs_fed: [0; 2],
         }
@@ -96,6 +99,11 @@ impl SlotPlan {
         self.stalled
     }
 
+    /// For how long its delivered part has not grown.
+    pub fn stuck_for(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.grew_at)
+    }
+
     /// Whether what it lacks may still be in the node's own sockets, where packets wait this long.
     /// Fetching that too would add to the load that has backed them up.
     pub fn may_be_waiting(&self, socket_wait: Option<Duration>, now: Duration) -> bool {
@@ -116,7 +124,8 @@ impl SlotPlan {
     /// fragments come that long before the rest, and the leader's neighbour would otherwise fetch
     /// each set from the leader just ahead of the tree.
     pub fn next_nudge(&self, round_trip: Duration) -> Option<Duration> {
-        let wait = WAITS_MS.get(self.nudges).filter(|_| self.polls < POLLS_PER_SLOT)?;
+        let may_poll = self.polls < POLLS_PER_SLOT && !self.is_muted;
+        let wait = WAITS_MS.get(self.nudges).filter(|_| may_poll)?;
         let due = self.quiet_since + Duration::from_millis(*wait);
         let after_round_trip = due.max(self.quiet_since + round_trip.saturating_sub(STALL));
         Some(match self.nudges {

@@ -1,6 +1,6 @@
 //! Whether enough members have been heard from for a node to start among starters alone.
 //!
-//! A starter holds nothing, so its word says nothing of the window. Members that are silent may be
+//! A starter holds nothing, so its answer says nothing of the window. Members that are silent may be
 //! running behind a cut, and hold all of it. No wait can tell that from machines that are off.
 
 use std::collections::BTreeSet;
@@ -24,7 +24,9 @@ pub(super) fn unheard_percent<'a>(
     let counted: BTreeSet<_> = if heard.len() > SAMPLE {
         asked.copied().chain(heard.clone()).collect()
     } else {
-        let reachable = roster.list.peers().iter().filter(|it| it.address != Peer::UNKNOWN);
+        // A list that is made from records names no address, but each of its members has one.
+        let has_address = |it: &&Peer| roster.list.is_weighed() || it.address != Peer::UNKNOWN;
+        let reachable = roster.list.peers().iter().filter(has_address);
         reachable.map(|it| it.identity).chain([roster.me]).collect()
     };
     let total = roster.list.weight(&counted);

@@ -217,3 +217,97 @@ fn a_node_is_not_ready_without_a_window_that_takes_two_answers() {
     }
     assert_eq!(view.slots.values().filter(|it| !it.ended).count(), 0);
 }
+
+/// Slots of seat 0 have one leader, and the others another.
+struct TwoLeaders;
+
+impl Leaders for TwoLeaders {
+    fn is_authentic(&self, _: u64, _: &[u8]) -> bool {
+        true
+    }
+
+    fn leader(&self, slot: u64) -> Option<PublicKey> {
+        Some(PublicKey([8 + u8::from(slot.is_multiple_of(16)); 32]))
+    }
+}
+
+/// Bug 10301.
+#[test]
+fn a_seat_that_never_finishes_its_blocks_causes_no_more_polls_and_another_seat_still_does() {
+    let (mut repairer, mut view) = start(1, 1000);
+    view.slot_length = keelway_types::SlotLength::SHORTEST.with_seats(16).unwrap();
+    let mut polls = Vec::new();
+    for millis in (0..2550).step_by(10) {
+        let now = Duration::from_millis(millis);
+        let honest = (millis == 2500).then_some(801);
+        for slot in honest.into_iter().chain([millis / 50 * 16]) {
+            view.slots.get_mut(&slot).unwrap().holding.ranges = vec![32..64, 96..128];
+        }
+        let mut actions = Vec::new();
+        repairer.step(&view, &TwoLeaders, now, &mut actions);
+        for action in actions {
+            let Action::Call { peer, call } = action else { continue };
+            let answer = match scripted::request(&call) {
+                Request::Holdings { .. } => Answer::Holdings(Vec::new()),
+                _ => Answer::Blocks { held: Vec::new(), listed_below: u64::MAX, reaches_from: 0 },
+            };
+            let reply = scripted::reply(&call, answer, &TwoLeaders);
+            repairer.on_reply(peer, reply, &TwoLeaders, now, &mut Vec::new());
+        }
+        polls.push(repairer.counters().stall_polls);
+    }
+    assert_eq!(polls[70], polls[249]);
+    assert!(polls[254] > polls[249]);
+}
+
+/// Bug 10304. The peer never answers.
+#[test]
+fn a_poll_of_a_window_of_many_seats_gets_longer_for_its_answer() {
+    for (slots, seconds) in [(168, 2), (21_249, 6)] {
+        let (mut repairer, mut view) = start(1, slots);
+        view.slot_length = keelway_types::SlotLength::SHORTEST.with_seats(16).unwrap();
+        let gives_up = (0..20).find(|&second| {
+            repairer.step(&view, &Unlisted, Duration::from_secs(second), &mut Vec::new());
+            repairer.counters().silent_partners > 0
+        });
+        assert_eq!(gives_up, Some(seconds));
+    }
+}
+
+/// Bug 10305. Three starters offer a block that they have led. Then one is ready, and has the whole window.
+#[test]
+#[should_panic(expected = "it is ready without the window")]
+fn a_starter_that_becomes_ready_does_not_count_by_its_first_answer() {
+    let (mut repairer, mut view) = start(11, 10);
+    view.lacking = Lacking::new(0..10, SlotSet::default(), SlotSet::default());
+    let whole =
+        Holding { ranges: std::iter::once(0..32).collect(), id: Some([1; 32]), proof_kinds: 0 };
+    view.slots.insert(9, SlotView { holding: whole.clone(), ended: true, ..SlotView::default() });
+    (view.polled, view.fill_limit_bytes) = (5..10, u64::MAX);
+    let (mut starters, mut surveys) = (Vec::new(), Vec::new());
+    for millis in (0..1500).step_by(50) {
+        let (now, mut actions) = (Duration::from_millis(millis), Vec::new());
+        repairer.step(&view, &Unlisted, now, &mut actions);
+        assert!(*repairer.readiness() != Readiness::Ready || millis > 400);
+        assert!(*repairer.readiness() != Readiness::Ready, "it is ready without the window");
+        let mut answer = |peer, call: &_, answer| {
+            let reply = scripted::reply(call, answer, &Unlisted);
+            repairer.on_reply(peer, reply, &Unlisted, now, &mut Vec::new());
+        };
+        for action in actions {
+            let Action::Call { peer, call } = action else { continue };
+            match scripted::request(&call) {
+                Request::Holdings { .. } if starters.len() < 3 => {
+                    starters.push(peer);
+                    answer(peer, &call, Answer::Holdings(vec![(9, whole.clone())]));
+                }
+                Request::Blocks { .. } => surveys.push((peer, call)),
+                _ => {}
+            }
+        }
+        if let Some((peer, call)) = surveys.first().filter(|_| millis == 400) {
+            let held = Vec::new();
+            answer(*peer, call, Answer::Blocks { held, listed_below: u64::MAX, reaches_from: 0 });
+        }
+    }
+}

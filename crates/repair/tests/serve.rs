@@ -83,3 +83,16 @@ fn a_poll_of_a_window_of_many_seats_holds_up_no_transfer() {
     limit.charge((&poll, false), 0, now, 1 << 30, now);
     assert_eq!(limit.opens_at(true), now);
 }
+
+/// Bug 10300. Four of sixteen seats equivocate, and each slot has two kinds of proof.
+#[test]
+fn the_proofs_of_hostile_seats_hold_up_no_transfer() {
+    let mut limit = keelway_repair::serve::RateLimit::default();
+    let proof = keelway_peers::Proof { kind: 0, fragments: vec!["one".into(), "other".into()] };
+    let request = Request::TakeProof(proof);
+    limit.set_seats(16);
+    for now in (0..200).map(|round| std::time::Duration::from_millis(50 * round)) {
+        (0..8).for_each(|_| limit.charge((&request, false), 0, Default::default(), 1 << 30, now));
+        assert!(limit.opens_at(true) <= now, "{now:?}");
+    }
+}

@@ -41,7 +41,7 @@ pub(crate) const DUPLICATES: usize = 1;
 pub(crate) const CONSUMED: usize = 2;
 /// When the last datagram of at least [`LEAST_TRAFFIC_BYTES`](crate::LEAST_TRAFFIC_BYTES) came.
 pub(crate) const LAST_TRAFFIC: usize = 4;
-/// The fragments of slots that were not [admitted](Rules::admit_only).
+/// The fragments of slots that were [refused](Rules::refuse).
 pub(crate) const REFUSED: usize = 5;
 const COUNT_WORDS: usize = 16;
 
@@ -291,7 +291,7 @@ impl Rings {
         Filtered { junk: self.total(JUNK), duplicates: self.total(DUPLICATES) }
     }
 
-    /// The fragments that it has dropped since their slots were not [admitted](Rules::admit_only).
+    /// The fragments that it has dropped since their slots were [refused](Rules::refuse).
     pub fn refused(&self) -> u64 {
         self.total(REFUSED)
     }

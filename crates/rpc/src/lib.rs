@@ -2,6 +2,10 @@
 //!
 //! A provider's URL holds a secret, and a server may echo it. So no error here has a URL's path,
 //! query or password, nor any text that a server wrote.
+//!
+//! Make one [`Rpc`] for each URL, and ask for its [chain](Rpc::chain) before trusting its slots or leaders. Its clones
+//! share one rate limit. Each call has limits on its time and its reply's size, and is repeated if a rate limit refuses
+//! it. Whether to believe an answer is left to the node.
 
 mod client;
 mod http;

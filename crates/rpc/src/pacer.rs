@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keelway_backoff::Backoff;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -9,8 +10,8 @@ use crate::Error;
 
 /// Five calls a second, with a tenth to spare for jitter.
 const GAP: Duration = Duration::from_millis(220);
-/// The pause after a refusal that names none doubles from the first to the second.
-const BACK_OFF: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(4)];
+/// The pause after a refusal that names none.
+const BACK_OFF: Backoff = Backoff::from_millis(500, 4000);
 /// One wrong header must not cost the next epoch.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
@@ -59,8 +60,7 @@ impl Pacer {
     pub fn pause(&self, refusal: Error, retry_after: Option<Duration>) {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let earlier = state.refusal.take().map_or(0, |it| it.1);
-        let back_off = BACK_OFF[0].saturating_mul(2u32.saturating_pow(earlier)).min(BACK_OFF[1]);
-        let pause = retry_after.unwrap_or(back_off).min(LONGEST_PAUSE);
+        let pause = retry_after.unwrap_or(BACK_OFF.nth(earlier)).min(LONGEST_PAUSE);
         state.paused_until = state.paused_until.max(Some(now + pause));
         (state.next_turn, state.refusal) = (Some(now + GAP), Some((refusal, earlier + 1)));
     }

@@ -1,6 +1,10 @@
 //! Ed25519 keys and strict verification in batches.
 //!
-//! Every verdict is the one that ed25519-dalek's `verify_strict` gives.
+//! Make one [`Verifier`], clone it for each thread, and give [`Verifier::verify`] as many checks at once as there are.
+//! It builds tables for the keys that it sees often, within a budget that its clones share.
+//!
+//! Every verdict is the one that ed25519-dalek's `verify_strict` gives. It does not depend on the CPU path, the rest
+//! of the batch or the tables, so all nodes agree on each signature.
 
 mod keypair;
 mod public_key;

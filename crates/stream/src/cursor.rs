@@ -38,6 +38,9 @@ pub(crate) use self::writer::CursorWriter;
 const MOST_CONFLICTED_SLOTS: usize = 32;
 /// More than the 84 runs that the default window can hold. Like that window, it grows with shorter slots.
 const MOST_RUNS: usize = 96;
+/// With more runs than this, only some endings sweep them: about this many runs for each event.
+const RUNS_ALWAYS_SWEPT: usize = 256;
+const RUNS_SWEPT_PER_EVENT: usize = 8;
 /// The default window, in slots of the default length.
 const WINDOW_SLOTS: u64 = 168;
 
@@ -278,7 +281,13 @@ impl Cursor {
 
     fn stay_small(&mut self) {
         self.limit_debts();
-        let most_runs = self.most_of(self.ancestry.ended().runs());
+        let runs = self.ancestry.ended().runs();
+        // A sweep walks each seat's holes, and an outage of several seats leaves thousands.
+        let period = 1 + runs.len().saturating_sub(RUNS_ALWAYS_SWEPT) / RUNS_SWEPT_PER_EVENT;
+        if !self.next_seq.is_multiple_of(period as u64) {
+            return;
+        }
+        let most_runs = self.most_of(runs);
         self.ancestry.limit_runs(most_runs);
         // Closed slots have all ended, so two runs of them can join where every slot between has too.
         let excess = self.closed.runs().len().saturating_sub(most_runs);
@@ -352,5 +361,29 @@ impl Cursor {
         if self.is_of_older_version {
             *self.closed = self.ancestry.ended().clone();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 10302. Each sweep that finds an old hole forgets it, so that counts the sweeps.
+    #[test]
+    fn a_window_full_of_holes_is_swept_now_and_then_and_stays_bounded() {
+        const ROUNDS_IN_WINDOW: u64 = WINDOW_SLOTS * 8;
+        let mut cursor = Cursor::new(0);
+        cursor.set_timing(SlotLength::SHORTEST.with_seats(16).unwrap(), Seats::ONE.then(0, 16));
+        let slots = (0..16 * (ROUNDS_IN_WINDOW + 600)).filter(|slot| slot % 16 != 3);
+        let mut sweeps = 0;
+        for (seq, slot) in (0..).zip(slots) {
+            let forgotten_below = cursor.ancestry.forgotten_below();
+            cursor.pass(seq, 0);
+            cursor.note_range(slot);
+            cursor.note_block(slot, slot.checked_sub(16));
+            sweeps += u64::from(cursor.ancestry.forgotten_below() != forgotten_below);
+            assert!(cursor.ancestry.ended().runs().len() as u64 <= ROUNDS_IN_WINDOW + 32);
+        }
+        assert!((1..100).contains(&sweeps), "{sweeps}");
     }
 }

@@ -1,7 +1,22 @@
-//! Reading a node's log: subscriptions, cursors and look-ups by slot.
+//! Reading a node's log: subscriptions, followers and look-ups by slot. Nothing here uses a socket.
 //!
-//! A [`Subscription`] turns the log's records into one consumer's events. All of its state is in the
-//! [`Cursor`] that comes with each event. It uses no socket, thread or clock. [`follow`] is the stream without a cursor.
+//! | To get | Use |
+//! | --- | --- |
+//! | every event of the log, in order | a [`Subscription`] |
+//! | the blocks that a validator lacks, with their ancestors | [`follow`] |
+//! | what the log holds of some slots | the [`archive`] |
+//!
+//! # Order of calls
+//!
+//! [Open](Subscription::open) a subscription at a [`Start`]. [Poll](Subscription::poll) it until that gives nothing,
+//! and again after each commit. A poll may read the disk, so a thread that must not wait calls
+//! [`Subscription::poll_memory`] first. Call [`Subscription::expire_below`] as the window moves.
+//!
+//! # Invariants
+//!
+//! - A subscription gives each durable event once and in order, and each slot from index 0.
+//! - All of its state is in the [`Cursor`] that comes with each event, so a consumer can resume on another node.
+//! - No reader holds up trimming. [`IfTooOld`] says what becomes of one that falls behind the log's start.
 
 pub mod archive;
 mod cursor;

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use foldhash::quality::RandomState;
+use keelway_backoff::Backoff;
 use keelway_types::LeakyBucket;
 use parking_lot::Mutex;
 
@@ -24,8 +25,7 @@ const WASTED_PACKET: Duration = Duration::from_micros(15_625);
 /// So many other packets make up for a wasted one, since a leader may send a fragment twice.
 const PACKETS_PER_WASTED: u32 = 4;
 /// It doubles each time that the ticket is misused again soon after.
-const FIRST_SUSPENSION: Duration = Duration::from_secs(15);
-const LONGEST_SUSPENSION: Duration = Duration::from_secs(240);
+const SUSPENSION: Backoff = Backoff::from_secs(15, 240);
 /// The samples of a million packets.
 const REMEMBERED_SAMPLES: usize = 1 << 16;
 
@@ -108,9 +108,8 @@ impl Conduct {
         if self.is_suspended.swap(true, Relaxed) {
             return false;
         }
-        let is_relapse = now < account.suspended_until + LONGEST_SUSPENSION;
-        let doubled = account.last_suspension * 2 * u32::from(is_relapse);
-        let time = doubled.clamp(FIRST_SUSPENSION, LONGEST_SUSPENSION);
+        let is_relapse = now < account.suspended_until + SUSPENSION.longest;
+        let time = SUSPENSION.after(account.last_suspension * u32::from(is_relapse));
         *account =
             Account { suspended_until: now + time, last_suspension: time, ..Account::default() };
         true

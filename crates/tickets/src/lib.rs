@@ -5,6 +5,9 @@
 //! else: what comes before it is checked like any other packet.
 //!
 //! A node keeps all its pairs in one [`Keyring`]. Nothing here does I/O or reads a clock.
+//!
+//! [Set](Keyring::set) its parties when the members change, and [renew](Keyring::renew) it every few seconds. Senders
+//! and readers take the present tickets from [`Keyring::book`], which never waits.
 
 mod book;
 mod conduct;

@@ -6,6 +6,10 @@
 //!
 //! No request is cut short because another peer might be quicker: a slow peer may finish its
 //! answer, and others are asked meanwhile. Only checked sets give a transfer more time.
+//!
+//! A node has one [`Transfers`], and calls [`Transfers::run`] for each block, with a [`Plan`] that says whom to ask.
+//! The block's id is its last set's root, and each set names the root before it. So a set can be checked as it comes,
+//! whoever sent it. The exception to "no I/O" is [`links`], the node's own connections.
 
 mod breadth;
 pub mod draft;

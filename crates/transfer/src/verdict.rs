@@ -18,7 +18,7 @@ const MEMORY: Duration = Duration::from_secs(30);
 
 /// What one peer has said of a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Word {
+pub enum PeerAnswer {
     /// It has given checked sets.
     Found,
     /// It has read its log, which lacks the block.
@@ -34,7 +34,7 @@ pub enum Word {
 
 /// Whom a peer answers for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Voice {
+pub enum Standpoint {
     /// Another member answers for itself and its spares.
     Member,
     /// An observer's upstream, or a spare's primary, answers for the whole cluster.
@@ -61,22 +61,23 @@ pub enum Verdict {
 
 impl Verdict {
     /// Takes one answer for each peer. A node without peers gives none.
-    pub fn of(answers: impl IntoIterator<Item = (Voice, Word)>) -> Self {
+    pub fn of(answers: impl IntoIterator<Item = (Standpoint, PeerAnswer)>) -> Self {
         let (mut is_open, mut needs_contact, mut has_contact) = (false, false, false);
         let (mut near, mut beyond_upstreams) = (0u32, 0);
-        for (voice, word) in answers {
-            needs_contact |= voice != Voice::Aside;
-            has_contact |= voice != Voice::Aside && matches!(word, Word::Lacks { .. });
-            match (voice, word) {
-                (_, Word::Found) => return Self::Found,
-                (_, Word::Unknown) => is_open = true,
-                (_, Word::Unreachable) => near += 1,
+        for (standpoint, answer) in answers {
+            needs_contact |= standpoint != Standpoint::Aside;
+            has_contact |=
+                standpoint != Standpoint::Aside && matches!(answer, PeerAnswer::Lacks { .. });
+            match (standpoint, answer) {
+                (_, PeerAnswer::Found) => return Self::Found,
+                (_, PeerAnswer::Unknown) => is_open = true,
+                (_, PeerAnswer::Unreachable) => near += 1,
                 // Upstreams all count the same cluster.
-                (Voice::Upstream, Word::Lacks { unreachable }) => {
+                (Standpoint::Upstream, PeerAnswer::Lacks { unreachable }) => {
                     beyond_upstreams = beyond_upstreams.max(unreachable);
                 }
                 // A member and its spares are one peer, whatever number it claims.
-                (_, Word::Lacks { unreachable }) => near += unreachable.min(1),
+                (_, PeerAnswer::Lacks { unreachable }) => near += unreachable.min(1),
             }
         }
         match () {
@@ -116,11 +117,11 @@ impl Waits {
 
     /// What the peer's lack of an answer counts as. `in_contact_for` is how long the node has been hearing
     /// from members, if it is. Time before that was the node's own absence, and is not held against the peer.
-    pub fn word_of(&self, peer: &PublicKey, in_contact_for: Option<Duration>) -> Word {
+    pub fn answer_of(&self, peer: &PublicKey, in_contact_for: Option<Duration>) -> PeerAnswer {
         let length = self.0.get(peer).map_or(Duration::ZERO, |it| it.length);
         match length.min(in_contact_for.unwrap_or(Duration::MAX)) < ASK_AGAIN_TIME {
-            true => Word::Unknown,
-            false => Word::Unreachable,
+            true => PeerAnswer::Unknown,
+            false => PeerAnswer::Unreachable,
         }
     }
 }

@@ -1,4 +1,7 @@
 //! Which certificates a TLS server may show: a remote node, or an RPC.
+//!
+//! [`client_config`] trusts the certificates that it is given and no others. Pass [`system_roots`] for a public server.
+//! A listed certificate may be the server's own, but its dates and its name are still checked.
 
 use std::sync::Arc;
 

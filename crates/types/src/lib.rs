@@ -1,5 +1,15 @@
-//! What the packet path, the sequencer and their users share: time and the window, claims and
-//! conflict proofs, the log's records, limits, and the queues that share work between slots.
+//! The values that the packet path, the sequencer and their users share. Nothing here does I/O.
+//!
+//! | Subject | Types |
+//! | --- | --- |
+//! | Time, and the slots that a node takes packets for | [`Now`], [`SlotTiming`], [`Window`] |
+//! | What a leader has signed for a set, and proof that two such claims conflict | [`Claim`], [`ConflictKind`], [`CheckedProof`] |
+//! | What the owner of the sets and the sequencer tell each other | [`Report`], [`Command`] |
+//! | What the log holds | [`Record`], [`Event`] |
+//! | Limits and fair shares | [`MemoryLimits`], [`FairQueue`], [`LeakyBucket`] |
+//!
+//! The Borsh encoding of a [`Record`] is the log's stored format, so add variants only at the end of their enums.
+//! The sequencer and [`verify_proof`] use the same rules between sets, so anyone can check a reported conflict.
 
 mod bucket;
 mod claim;

@@ -40,7 +40,7 @@ pub struct Window {
     pub tip: u64,
     /// Where a log begins if it is still empty: at the tip. A replay has none, and leaves that to its packets.
     pub new_log_floor: Option<u64>,
-    /// While the host is silent, this many of the slots up to the tip rest on one leader's word.
+    /// While the host is silent, this many of the slots up to the tip rest on one leader's signature.
     pub tip_doubt: u64,
     /// If the tip may be too high, the lowest slot that the chain's next block can have. Otherwise `u64::MAX`.
     pub next_block_from: u64,

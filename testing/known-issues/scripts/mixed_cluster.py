@@ -2,10 +2,14 @@
 the other way round. So whatever the member or the spare gets has crossed from one version to the
 other. Each step shuts the ways that could hide a broken one, as repair would hide a broken relay.
 
+subject=upgrade starts all five on the last release, and upgrades one at a time while blocks keep
+coming. Then one member goes back. Each node has a consumer of either version.
+
 Exit 1 if a step does not end, or a consumer gets anything but each signed block, once and in order.
-control=1 has this build on every node.
+control=1 has this build on every node, except with subject=upgrade.
 """
 
+import asyncio
 import signal
 
 from rigs.basics import CONTROL, opt, until
@@ -13,8 +17,8 @@ from rigs.blocks import Block, flat
 from rigs.builds import LAST_RELEASE, release
 from rigs.chains import send
 from rigs.cluster import Consumer, Node, light, main
-from rigs.commands import has_role
-from rigs.overrides import run_as
+from rigs.commands import has_role, run
+from rigs.overrides import Own, run_as
 
 OLD = release(LAST_RELEASE)
 WINDOW = 25
@@ -154,12 +158,85 @@ class Cluster:
             raise Broken(f"{tail.name} also got {got}, and its exits were {tail.exits}")
 
 
+class Upgrade(Cluster):
+    def __init__(self, net):
+        super().__init__(net)
+        del net.flags["window_behind"]
+        self.turn, self.away = asyncio.Lock(), None
+
+    async def start(self):
+        for node in self.net.nodes:
+            node.net = Own(self.net, OLD)
+        await self.net.start(self.net.nodes)
+        for node in self.net.nodes:
+            Consumer(node, name=f"{node} old")
+        # A consumer's program is chosen once its task runs.
+        await self.lead()
+        await self.expect_blocks("on the last release")
+        for node in self.net.nodes:
+            node.net = self.net
+            Consumer(node)
+        self.leading = asyncio.ensure_future(self.keep_leading())
+
+    async def keep_leading(self):
+        while True:
+            node = self.members[self.net.leader[slot := await self.next_slot()]]
+            async with self.turn:
+                if node is self.away:
+                    continue
+                assert await node.submit(flat(self.net.block(slot, k=32)), PATIENCE_S)
+                # A block that only its leader has would be lost with that node's log.
+                tails = [it for it in self.net.consumers if it.node is not node]
+                assert await until(
+                    lambda slot=slot, tails=tails: any(slot in it.blocks for it in tails),
+                    PATIENCE_S,
+                )
+
+    async def more_blocks(self):
+        count = len(self.net.signed) + 4
+        await self.expect("the chain goes on", lambda: len(self.net.signed) >= count)
+
+    async def stop(self, node, how):
+        async with self.turn:
+            self.away = node
+        await node.stop(how)
+        await self.more_blocks()
+
+    async def start_as(self, node, binary):
+        await node.start(binary)
+        await self.expect(f"{node} is ready on {binary}", node.ready)
+        self.away = None
+        await self.more_blocks()
+
+    async def upgrade(self):
+        for place, node in enumerate(self.net.nodes):
+            await self.stop(node, signal.SIGKILL if place % 2 else signal.SIGTERM)
+            await self.start_as(node, self.net.binary)
+
+    async def roll_back(self):
+        """The last release refuses the log, and works once this build has reset it."""
+        node = self.subject
+        await self.stop(node, signal.SIGTERM)
+        refused = run(OLD, "log", "verify", "--data-dir", node.data)
+        if refused.returncode == 0 or "format" not in refused.stdout + refused.stderr:
+            raise Broken(f"the last release did not refuse the new log: {refused}")
+        run(self.net.binary, "log", "reset", "--data-dir", node.data).check_returncode()
+        await self.start_as(node, OLD)
+        async with self.turn:
+            self.leading.cancel()
+        await self.expect_blocks("after the upgrades and a rollback")
+
+
 async def case(net):
-    it = Cluster(net)
+    if opt("subject", "new") == "upgrade":
+        it = Upgrade(net)
+        steps = it.start, it.upgrade, it.roll_back
+    else:
+        it = Cluster(net)
+        steps = it.start, it.relay, it.repair, it.outage, it.move, it.relay, it.fail_over, it.relay
     try:
-        for step in it.start, it.relay, it.repair, it.outage, it.move, it.relay, it.fail_over:
+        for step in steps:
             await step()
-        await it.relay()
         for tail in net.consumers:
             it.check(tail)
     except Broken as error:

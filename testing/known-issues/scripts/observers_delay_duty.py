@@ -8,36 +8,13 @@ Right: at p90, what it sends to others holds its duty up on that link for under 
 allows 5, and the rest is for a busy machine. control=1: the third observer never starts.
 """
 
-import socket
-import struct
-import threading
 import time
 
 from rigs.basics import CONTROL, opt, sleep
 from rigs.cluster import light, listing, main
 from rigs.network import run_ip
 from rigs.observers import Observer, keyed
-
-SO_RCVBUFFORCE, SO_TIMESTAMPNS, UDP = 33, 35, 17
-
-
-def capture(source):
-    """A growing list of (time, receiver, whether it is UDP, bytes)."""
-    tap, seen = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(3)), []
-    tap.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 256 << 20)
-    tap.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
-    tap.bind(("lo", 3))
-
-    def run():
-        while True:
-            data, control, _, address = tap.recvmsg(1 << 17, 64)
-            if address[2] == socket.PACKET_OUTGOING and data[12:16] == socket.inet_aton(source):
-                seconds, nanos = struct.unpack("qq", control[0][2])
-                to = socket.inet_ntoa(data[16:20])
-                seen.append((seconds + nanos / 1e9, to, data[9] == UDP, len(data)))
-
-    threading.Thread(target=run, daemon=True).start()
-    return seen
+from rigs.tap import capture
 
 
 async def case(net):

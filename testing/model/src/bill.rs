@@ -23,12 +23,12 @@ pub enum Item {
     /// From leaders to relays and to the next leaders.
     Leaders,
     Probes,
-    Witnesses,
+    Monitors,
     Polls,
     Repair,
 }
 
-const NAMES: [&str; 7] = ["relays", "lanes", "leaders", "probes", "witnesses", "polls", "repair"];
+const NAMES: [&str; 7] = ["relays", "lanes", "leaders", "probes", "monitors", "polls", "repair"];
 
 /// By [`Item`], the bytes and the packets.
 #[derive(Clone, Default)]
@@ -64,12 +64,12 @@ impl Bill {
         parts
     }
 
-    /// How many packets of probes, witnesses and polls the mean node sends in a second.
+    /// How many packets of probes, monitors and polls the mean node sends in a second.
     pub fn control_packets_per_s(&self, run: &Run) -> Value {
         let seconds = f64::from(run.slot_start(run.leaders.len()) - run.slot_start(0)) / 1e3;
         let rate = |it: Item| self.0[it as usize].1 as f64 / seconds / run.faulty.len() as f64;
-        let [probes, witnesses, polls] =
-            [Item::Probes, Item::Witnesses, Item::Polls].map(|it| (rate(it) * 10.0).round() / 10.0);
-        json!({"probes": probes, "witnesses": witnesses, "polls": polls})
+        let [probes, monitors, polls] =
+            [Item::Probes, Item::Monitors, Item::Polls].map(|it| (rate(it) * 10.0).round() / 10.0);
+        json!({"probes": probes, "monitors": monitors, "polls": polls})
     }
 }

@@ -70,7 +70,7 @@ struct Options {
     /// Put no node in a zone, so that there are no lanes
     #[arg(long)]
     no_zones: bool,
-    /// Use no near relays and hold no parity back, as beside many members of 0.7.0
+    /// Use no near relays, as beside many members of 0.7.0
     #[arg(long)]
     tree_only: bool,
     /// Leave repair out, which takes most of the model's time with several seats

@@ -9,9 +9,9 @@ use keelway_fragment::SetKey;
 use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{FragmentId, Upload};
 use keelway_relay::{
-    DIRECT_BACKLOG, Duty, Hop, LONGEST_ROUND, Leading, MAX_WAIT, Own, PROBE_AHEAD, PROBE_BYTES,
-    PROBE_INTERVAL, PermitKeys, Probe, Quotas, REPORT_GAP, Reassigned, Routes, Testimony, Turn,
-    Witness, batching_wait,
+    DIRECT_BACKLOG, Duty, Hop, LONGEST_ROUND, Leading, MAX_WAIT, MonitorMessage, Own, PROBE_AHEAD,
+    PROBE_BYTES, PROBE_INTERVAL, PermitKeys, Probe, Quotas, REPORT_GAP, Reassigned, RelayMonitor,
+    Routes, Turn, batching_wait,
 };
 
 use keelway_signature::PublicKey;
@@ -52,7 +52,7 @@ impl Own for Fragment {
     }
 }
 
-/// A slot, a seat among its witnesses, and the number of a gap between reports.
+/// A slot, a seat among its monitors, and the number of a gap between reports.
 type ReportId = (u16, u8, u32);
 
 /// Each happens at one node.
@@ -114,8 +114,8 @@ struct World<'a> {
     substituted: BTreeSet<(Fragment, u16)>,
     packets: u64,
     /// By slot and seat.
-    witnesses: Vec<Vec<Option<usize>>>,
-    reports: BTreeMap<ReportId, Witness>,
+    monitors: Vec<Vec<Option<usize>>>,
+    reports: BTreeMap<ReportId, RelayMonitor>,
     rng: ChaCha8Rng,
 }
 
@@ -142,7 +142,7 @@ pub fn spread<'a>(run: &'a Run<'a>) -> Spread<'a> {
         is_taken: vec![false; run.load.sets() * POSITIONS],
         substituted: BTreeSet::new(),
         packets: 0,
-        witnesses: vec![Vec::new(); run.leaders.len()],
+        monitors: vec![Vec::new(); run.leaders.len()],
         reports: BTreeMap::new(),
         rng: ChaCha8Rng::seed_from_u64(run.network.seed),
     };
@@ -214,9 +214,9 @@ impl World<'_> {
             }
             Event::Report(id) => {
                 let reports = self.reports.remove(&id).unwrap_or_default().take_reports();
-                let leader = self.leaders.get_mut(&node).expect("only leaders summon");
+                let leader = self.leaders.get_mut(&node).expect("only leaders choose monitors");
                 for report in reports {
-                    self.spread.bill.add_datagram(Item::Witnesses, report.seal(&[0; 16]).len());
+                    self.spread.bill.add_datagram(Item::Monitors, report.seal(&[0; 16]).len());
                     leader.leading.on_report(&report, duration(now));
                 }
             }
@@ -277,12 +277,12 @@ impl World<'_> {
         let (schedule, has_upload) =
             (|slot| run.leader(slot), (leader.free_at as f32) < now + millis(DIRECT_BACKLOG));
         let mut turn = Turn::new(&leader.routes, &schedule);
-        for (witness, summons) in
-            leader.leading.summon(slot.into(), &mut turn, &mut self.rng, duration(now))
+        for (monitor, request) in
+            leader.leading.choose_monitors(slot.into(), &mut turn, &mut self.rng, duration(now))
         {
-            self.spread.bill.add_datagram(Item::Witnesses, summons.seal(&[0; 16]).len());
-            let has_come = self.carry(node, witness.into(), now) < NEVER;
-            self.witnesses[usize::from(slot)].push(has_come.then_some(witness.into()));
+            self.spread.bill.add_datagram(Item::Monitors, request.seal(&[0; 16]).len());
+            let has_come = self.carry(node, monitor.into(), now) < NEVER;
+            self.monitors[usize::from(slot)].push(has_come.then_some(monitor.into()));
         }
         let send = |it| Some((leader.leading.send(it, &mut turn, duration(now))?, it));
         let routed = Vec::from_iter(fragments.iter().filter_map(send));
@@ -350,7 +350,10 @@ impl World<'_> {
             if run.fault == Fault::Echo && duty != Duty::Lane {
                 let at = self.carry(node, leader, now);
                 self.at(at, leader, Event::Echo(fragment));
-                self.testify(fragment, |_, witness| if run.faulty[witness] { now } else { NEVER });
+                self.report_by_monitors(
+                    fragment,
+                    |_, monitor| if run.faulty[monitor] { now } else { NEVER },
+                );
             }
             return;
         }
@@ -375,21 +378,21 @@ impl World<'_> {
         }
     }
 
-    /// Has each of the slot's witnesses report a fragment that reaches it at the time `arrival`.
-    fn testify(&mut self, fragment: Fragment, arrival: impl Fn(&Spread, usize) -> f32) {
+    /// Has each of the slot's monitors report a fragment that reaches it at the time `arrival`.
+    fn report_by_monitors(&mut self, fragment: Fragment, arrival: impl Fn(&Spread, usize) -> f32) {
         let (slot, gap) = (usize::from(fragment.slot), millis(REPORT_GAP));
-        for seat in 0..self.witnesses[slot].len() {
-            let Some(node) = self.witnesses[slot][seat] else { continue };
+        for seat in 0..self.monitors[slot].len() {
+            let Some(node) = self.monitors[slot][seat] else { continue };
             let at = arrival(&self.spread, node);
             let id = (fragment.slot, seat as u8, (at / gap + 1.0) as u32);
             if at == NEVER || self.run.is_down(node, at) {
                 continue;
             } else if !self.reports.contains_key(&id) {
-                let (leader, summons) =
-                    (self.run.leaders[slot], Testimony::summons(slot as u64, id.1));
+                let (leader, request) =
+                    (self.run.leaders[slot], MonitorMessage::request(slot as u64, id.1));
                 let back_at = self.carry(node, leader, id.2 as f32 * gap);
                 self.at(back_at, leader, Event::Report(id));
-                self.reports.entry(id).or_default().on_summons(&summons, duration(at));
+                self.reports.entry(id).or_default().on_request(&request, duration(at));
             }
             let (key, position) = fragment.place();
             self.reports.entry(id).or_default().on_fragment(key, position);
@@ -450,10 +453,10 @@ impl World<'_> {
                 if relay != leader {
                     self.at(self.spread.arrival(packet, it, leader), leader, Event::Echo(fragment));
                 }
-                // As witnesses, liars cover for each other and accuse all the rest.
-                self.testify(fragment, |spread, witness| match run.fault {
-                    Fault::Echo if run.faulty[witness] => NEVER,
-                    _ => spread.arrival(packet, it, witness),
+                // As monitors, liars cover for each other and accuse all the rest.
+                self.report_by_monitors(fragment, |spread, monitor| match run.fault {
+                    Fault::Echo if run.faulty[monitor] => NEVER,
+                    _ => spread.arrival(packet, it, monitor),
                 });
             }
             starts_at += part_ms;

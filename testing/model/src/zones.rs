@@ -1,32 +1,32 @@
-//! The zones that nodes find with the production [`Compass`], and those that liars claim.
+//! The zones that nodes find with the production [`ZoneFinder`], and those that liars claim.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keelway_peers::Zone;
-use keelway_relay::Compass;
+use keelway_relay::ZoneFinder;
 
 use crate::network::{Network, identity};
 use crate::{NEVER, duration};
 
 /// Each node's zone, after its first search.
 pub fn found(network: &Network) -> Vec<Zone> {
-    if network.nodes.len() < Compass::LEAST_MEMBERS {
+    if network.nodes.len() < ZoneFinder::LEAST_MEMBERS {
         return vec![Zone::NONE; network.nodes.len()];
     }
     let find = |node: usize| {
-        let (mut compass, mut now) = (Compass::default(), Duration::ZERO);
+        let (mut zone_finder, mut now) = (ZoneFinder::default(), Duration::ZERO);
         loop {
-            for (peer, probe) in compass.due((&network.list, node as u16), 0, now) {
+            for (peer, probe) in zone_finder.due((&network.list, node as u16), 0, now) {
                 let (peer, packet) = (usize::from(peer), now.as_millis() as u64 * 65_536);
                 let way =
                     |from, to| network.delay(from, to) + network.mishap(packet + from as u64, to);
                 let round_trip = way(node, peer) + way(peer, node);
                 if let Some(answer) = probe.answer(&identity(peer)).filter(|_| round_trip < NEVER) {
-                    compass.on_answer(&answer, now + duration(round_trip));
+                    zone_finder.on_answer(&answer, now + duration(round_trip));
                 }
             }
-            match compass.zone() {
+            match zone_finder.zone() {
                 Some(zone) => return zone,
                 None => now += Duration::from_millis(100),
             }

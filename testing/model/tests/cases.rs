@@ -63,6 +63,45 @@ fn near_relays_carry_sixteen_seats_with_less_delay_and_fewer_bytes_than_the_tree
     }
 }
 
+/// Bug 10230.
+#[test]
+fn a_member_that_loses_a_quarter_of_its_packets_keeps_up_as_it_does_with_the_tree() {
+    assert_keeps_up_with_the_tree("--lossy-nodes 25");
+}
+
+/// Bug 10361, which is open.
+#[test]
+#[should_panic(expected = "later than the tree")]
+fn near_relays_are_as_quick_as_the_tree_when_every_hop_loses_three_tenths() {
+    assert_keeps_up_with_the_tree("--loss 30");
+}
+
+fn assert_keeps_up_with_the_tree(loss: &str) {
+    let lossy = format!("calm --nodes 200 --block-bytes 10MB {loss}");
+    let [near, tree] = ["", " --tree-only"].map(|it| model(&format!("{lossy}{it}")));
+    assert_eq!(number(&near, "/tree/missing"), 0.0);
+    let p99 = |report| number(report, "/tree/ms/p99");
+    assert!(p99(&near) < p99(&tree) + 50.0, "later than the tree: {near} {tree}");
+}
+
+/// Bug 10120, which is open.
+#[test]
+#[should_panic(expected = "blocks need repair")]
+fn relays_that_send_only_to_the_leader_leave_few_blocks_to_repair() {
+    let report = model("third-echoes --nodes 600 --no-repair");
+    let share = number(&report, "/faulty/missing") / number(&report, "/faulty/blocks");
+    assert!(share < 0.01, "{share} of the blocks need repair");
+}
+
+/// Bug 10121, which is open.
+#[test]
+#[should_panic(expected = "the cost is")]
+fn losing_a_tenth_on_every_hop_adds_few_bytes() {
+    let report = model("calm --nodes 200 --block-bytes 10MB --no-repair --loss 10");
+    let cost = number(&report, "/tree/cost/all");
+    assert!(cost < 3.3, "the cost is {cost}");
+}
+
 #[test]
 fn observers_lose_no_set_and_hold_up_no_duty_whoever_leaves_or_withholds() {
     let mut command = Command::new(env!("CARGO_BIN_EXE_keelway-model"));

@@ -100,7 +100,7 @@ impl History {
     /// Takes what an opened log holds beyond the commits that returned: the one cut off by a crash.
     pub fn catch_up(&mut self, log: &LogReader, tally: &mut Tally) -> Result<()> {
         if self.has_rotted {
-            // Rot in the last commit and in its witness looks like a torn tail, and it is only now that the commit goes.
+            // Rot in the last commit and in its copy looks like a torn tail, and it is only now that the commit goes.
             // A slot that consumers lost to a torn set stays ended for them.
             let Self { torn_slots, mut events, lineage, .. } = std::mem::take(self);
             events.retain(|_, (position, _)| *position < log.end());

@@ -3,16 +3,7 @@
 use hyper::header::{AUTHORIZATION, HeaderMap};
 use keelway_proto::{Refusal, Token};
 
-/// What a remote caller has shown itself to be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Role {
-    /// It reads the API, and nothing that it does changes what the node logs, keeps or waits for.
-    Reader,
-    /// The validator, on another machine.
-    Host,
-    /// Anyone who reaches the port for entries.
-    Entries,
-}
+use crate::limits::client::Role;
 
 impl Role {
     /// Refuses every call that is not listed here, so a new one is local until someone decides otherwise.

@@ -23,8 +23,8 @@ use tonic::{Request, Response, Status};
 use super::assembly::{Assembly, MOST_BEGUN_BYTES, Part};
 use super::holes::{Holes, may_have_two_versions};
 use super::ring::{Kept, Piece, RING_BYTES, Ring, add_batch, too_slow};
-use crate::client::Caller;
-use crate::frames::Opened;
+use crate::consumers::frames::Opened;
+use crate::limits::client::Caller;
 use crate::{Backend, Feed, Follower};
 
 /// With this many blocks, begun versions and conflicts, the follower forgets the older half, but for the window's.

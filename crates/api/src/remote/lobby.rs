@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use super::Role;
+use crate::limits::client::Role;
 
 pub(crate) const MOST_WAITING: usize = 32;
 /// For the TLS handshake and the first call's headers.

@@ -30,20 +30,19 @@ use tokio::sync::SetOnce;
 use tokio_util::either::Either;
 use tonic::service::Routes;
 
-pub(crate) use self::access::Role;
 pub use self::access::Tokens;
 use self::entries::Entries;
 use self::lobby::{Guest, Lobby, MOST_WAITING};
 pub use self::tls::Tls;
-use crate::admission::Admission;
-use crate::client::{Caller, Client};
-use crate::connection::{Paced, Unread};
-use crate::memory;
-use crate::quota::Weight;
-use crate::request_body::RequestBody;
-use crate::seats::{Seat, Seats};
-use crate::server::{accept, serve_calls, serve_routes};
-use crate::tasks::Tasks;
+use crate::calls::admission::Admission;
+use crate::calls::server::{accept, serve_calls, serve_routes};
+use crate::limits::client::{Caller, Client, Role};
+use crate::limits::memory;
+use crate::limits::quota::Weight;
+use crate::limits::seats::{Seat, Seats};
+use crate::transport::connection::{Paced, Unread};
+use crate::transport::request_body::RequestBody;
+use crate::transport::tasks::Tasks;
 use crate::{Backend, Feed};
 
 /// Of each role.

@@ -10,7 +10,7 @@ use keelway_proto::{PREFIX_BYTES, Refusal};
 use prost::encoding::{WireType, encode_key, encode_varint, uint64};
 
 use super::assembly::Part;
-use crate::memory::ENTRIES_PIECE_BYTES;
+use crate::limits::memory::ENTRIES_PIECE_BYTES;
 
 pub(super) const RING_BYTES: usize = 16 << 20;
 /// At full load, with a batch in each set, that is 10 s.

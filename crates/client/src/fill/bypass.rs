@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use keelway_backoff::Backoff;
 use keelway_proto::MOST_RUNS_AGAIN;
 use keelway_proto::runs::Runs;
 
@@ -17,7 +18,7 @@ use super::wanted::{Prospect, Search, Wanted, within};
 const SLOW: Duration = Duration::from_secs(3);
 /// The pause after a look that was cut short or failed. It doubles while none ends by itself, as on a
 /// slow link or in a large cluster, where looks would only be in the call's way.
-const PAUSE: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(16);
+const PAUSE: Backoff = Backoff::from_millis(500, 16_000);
 
 /// The looks beside one History call.
 #[derive(Debug, Default)]
@@ -86,8 +87,8 @@ impl Bypass {
     }
 
     fn pause(&mut self, now: Duration) {
-        let pause = PAUSE.start().saturating_mul(2u32.saturating_pow(self.failures));
-        (self.due, self.failures) = (Some(now + pause.min(*PAUSE.end())), self.failures + 1);
+        let pause = PAUSE.nth(self.failures);
+        (self.due, self.failures) = (Some(now + pause), self.failures + 1);
     }
 }
 

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use keelway_backoff::Backoff;
 use keelway_proto::runs::{self, Runs};
 use keelway_proto::{HistoryRequest, MOST_RUNS_AGAIN, SlotRun};
 use serde::{Deserialize, Serialize, Serializer};
@@ -16,7 +17,7 @@ pub(super) const RETRY: Duration = Duration::from_millis(250);
 /// they have been missing, so asking adds little to an outage, and costs little if they are gone.
 const MISSING_PAUSE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(60);
 /// The pause between two calls for the unlikely slots. It doubles with each call that finds nothing.
-const UNLIKELY_PAUSE: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(48);
+const UNLIKELY_PAUSE: Backoff = Backoff::from_secs(4, 48);
 /// It is also at least so many times as long as the last call, which in a large cluster keeps the node
 /// calling peers for most of a minute. Up to [`LONGEST_UNLIKELY_PAUSE`].
 const PAUSE_PER_CALL_TIME: u32 = 6;
@@ -415,7 +416,6 @@ impl Turns {
     }
 
     fn unlikely_pause(&self) -> Duration {
-        let factor = 2u32.saturating_pow(self.fruitless_calls);
-        UNLIKELY_PAUSE.start().saturating_mul(factor).min(*UNLIKELY_PAUSE.end())
+        UNLIKELY_PAUSE.nth(self.fruitless_calls)
     }
 }

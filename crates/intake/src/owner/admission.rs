@@ -159,7 +159,7 @@ impl Owner {
         self.aside.push_chunk(self.account(chunk.slot).cost_per_packet(), chunk);
     }
 
-    /// Whether a slot's packets are put aside when the sieve has no room for them:
+    /// Whether a slot's packets are put aside when the unverified queue has no room for them:
     /// its leader is sending now, and no forger has aimed at it.
     pub(crate) fn is_likely_authentic(&self, slot: u64) -> bool {
         let is_trusted = |it: &Slot| {
@@ -182,11 +182,12 @@ impl Owner {
     /// A slot that stays cheaper than the average needs no spare time. Its sets that are open by now
     /// would otherwise grow old while their other packets wait here.
     fn turn_due(&self, slot: u64) -> Duration {
-        let is_cheap = !self.is_over_share(slot)
+        let is_over_share = self.is_over_share(slot);
+        let is_cheap = !is_over_share
             && !self.is_out_of_time(slot)
             && (self.aside.lane_of(slot))
                 .is_some_and(|lane| self.price(slot, lane) < self.shares.average_price);
-        if is_cheap { Duration::ZERO } else { self.sockets.spare_time_from() }
+        if is_cheap { Duration::ZERO } else { self.sockets.spare_time_from(is_over_share) }
     }
 
     /// Hands out the packets whose turn it is. They must not be put aside again.
@@ -230,8 +231,7 @@ impl Owner {
         let is_within_share = || effect == Effect::GrowSet || !self.is_over_share(slot);
         let has_room_for_claims = self.reports.has_room_for_claims(slot)
             || (self.report_bytes() < self.reports.limit / 2 && is_within_share());
-        let packets = || self.reports.queue.packets(slot);
-        let holds_its_part = || self.sets.is_short() && self.sets.holds_its_part(slot, packets());
+        let holds_its_part = || self.sets.is_short() && self.holds_its_part(slot);
         let has_memory = match effect {
             Effect::ShowRival => true,
             Effect::GrowSet => !holds_its_part(),
@@ -242,6 +242,16 @@ impl Owner {
             }
         };
         !is_far_behind && has_memory && has_room_for_claims && self.has_room_to_wait(slot)
+    }
+
+    /// An expensive slot earns no memory from a cheap one, whose sets could otherwise not even be finished.
+    fn holds_its_part(&self, slot: u64) -> bool {
+        let is_cheap = |slot| !self.account(slot).is_expensive();
+        let has_precedence = is_cheap(slot);
+        self.sets.holds_its_part(slot, |other| match has_precedence && !is_cheap(other) {
+            true => 0,
+            false => self.reports.queue.packets(other).0,
+        })
     }
 
     /// Whether a slot is over its share of the memory. One that holds little is not why that is short.

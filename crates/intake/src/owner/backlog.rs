@@ -9,8 +9,10 @@ use std::time::Duration;
 const LATE: Duration = Duration::from_millis(2);
 /// Late workers are short of time once the packets' wait has grown by this much.
 const MOST_GROWTH: Duration = Duration::from_millis(8);
-/// Late workers take a turn at what was put aside this often, which costs about a tenth of a core.
+/// Late workers take a turn at what was put aside this often.
 const SPARE_WORK_EVERY: Duration = Duration::from_millis(2);
+/// The same for a slot that is over its share, once they are short of time. A turn at lone fragments takes up to 0.8 ms, with the drops that it causes.
+const SCARCE_WORK_EVERY: Duration = Duration::from_millis(8);
 
 /// Tells sockets that are filling from those that a pause has left full, and that are emptying.
 #[derive(Default)]
@@ -47,11 +49,32 @@ impl SocketBacklog {
     }
 
     /// The monotonic time from which workers have time for packets that were put aside.
-    pub fn spare_time_from(&self) -> Duration {
-        if self.is_late { self.last_spare_work + SPARE_WORK_EVERY } else { Duration::ZERO }
+    pub fn spare_time_from(&self, is_over_share: bool) -> Duration {
+        let gap = if self.is_short_of_time && is_over_share {
+            SCARCE_WORK_EVERY
+        } else {
+            SPARE_WORK_EVERY
+        };
+        if self.is_late { self.last_spare_work + gap } else { Duration::ZERO }
     }
 
     pub fn note_spare_work(&mut self, now: Duration) {
         self.last_spare_work = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slot_over_its_share_gets_fewer_turns_from_when_the_wait_grows_until_the_workers_catch_up()
+    {
+        let mut sockets = SocketBacklog::default();
+        let gaps_ms = [0, 3, 20, 3, 0].map(|waited_ms| {
+            sockets.note(0.0, Duration::from_millis(waited_ms));
+            [true, false].map(|is_over_share| sockets.spare_time_from(is_over_share).as_millis())
+        });
+        assert_eq!(gaps_ms, [[0, 0], [2, 2], [8, 2], [8, 2], [0, 0]]);
     }
 }

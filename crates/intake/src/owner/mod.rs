@@ -215,7 +215,7 @@ impl Owner {
         self.sets.is_replay = true;
     }
 
-    /// Takes the sequencer's word.
+    /// Applies the sequencer's commands.
     pub fn command(&mut self, command: Command) {
         match command {
             Command::ParityHint { key, first_parity } => self.hint_parity(key, first_parity),

@@ -237,12 +237,18 @@ impl Sets {
         !self.is_replay && !self.has_set_of_age(age, self.batch_ended)
     }
 
-    /// Whether a slot holds as much as the average one, and as its `own` part of `all` recent packets earns.
-    pub fn holds_its_part(&self, slot: u64, (own, all): (usize, usize)) -> bool {
+    /// Whether a slot holds as much as the average one, and as its recent `packets` earn: memory would be short even if
+    /// no other held more for each packet. So a slot that has just finished takes nothing from the next one's part.
+    pub fn holds_its_part(&self, slot: u64, packets: impl Fn(u64) -> usize) -> bool {
         let short = short_from(self.others_within(self.limit_bytes).1);
-        let part = (short / self.holders.len().max(1))
-            .max((short as f32 * own as f32 / all as f32) as usize);
-        self.slots.contains_key(&slot) && self.held_with(slot).bytes >= part
+        let held = self.held_with(slot).bytes;
+        if !self.slots.contains_key(&slot) || held < short / self.holders.len().max(1) {
+            return false;
+        }
+        let bytes_per_packet = held as f32 / packets(slot).max(1) as f32;
+        let earned = |other| (bytes_per_packet * packets(other) as f32) as usize;
+        let slots = self.spenders.values().map(|it| it.slot);
+        slots.map(|it| self.held_with(it).bytes.min(earned(it))).sum::<usize>() >= short
     }
 
     /// What a slot holds, where 1 is the average of those that hold anything.

@@ -1,4 +1,4 @@
-//! Keeps the ripe packets of a set that comes slowly in the [sieve](super::sieve), until it could be recovered.
+//! Keeps the ripe packets of a set that comes slowly in the [unverified queue](super::unverified_queue), until it could be recovered.
 //!
 //! With 16 seats, a set takes milliseconds to arrive. If it opened at its first packets, the others would be hashed, proven
 //! and stored a few at a time, and each pause in its data would start a search for its shape.
@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::groups::{Check, Groups};
 use super::opened::Id;
 use super::parking::{Parked, Parking, State};
-use super::sieve::RIPENS_BEHIND;
+use super::unverified_queue::RIPENS_BEHIND;
 
 /// The longest that a packet gathers. A set that stays short opens only then.
 const GATHERS_FOR: Duration = Duration::from_millis(20);

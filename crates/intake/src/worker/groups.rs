@@ -1,6 +1,6 @@
-//! What the sieve knows of each signature, in a table of fixed size that forgets the oldest.
+//! What the unverified queue knows of each signature, in a table of fixed size that forgets the oldest.
 //!
-//! It is only used under the sieve's lock. It lies outside that so a worker can load a batch's
+//! It is only used under the unverified queue's lock. It lies outside that so a worker can load a batch's
 //! places into its cache first, and then holds the lock without waiting for memory.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -86,7 +86,7 @@ impl Groups {
         self.find(id).map(read)
     }
 
-    /// Changes a group, and returns it. A new one has no packet, and `last` is the sieve's newest.
+    /// Changes a group, and returns it. A new one has no packet, and `last` is the unverified queue's newest.
     #[inline]
     pub fn update(&self, id: Id, last: u32, change: impl FnOnce(&mut Group)) -> Group {
         let age = |entry: &&[AtomicU64; 2]| match entry[0].load(Relaxed) {

@@ -1,6 +1,6 @@
 //! The signatures that have opened a set, in a table that all workers read with no lock.
 //!
-//! It only lets a packet go straight to its shard, which has the last word. So no entry is ever
+//! It only lets a packet go straight to its shard, which decides. So no entry is ever
 //! removed, and one that is lost or stale costs time but changes no verdict.
 
 use std::hash::BuildHasher;
@@ -11,7 +11,7 @@ use keelway_fragment::{Fragment, Root};
 
 /// With eight in a bucket, a set is remembered for 100 ms even beside a liar who opens 200,000 a second.
 const WAYS: usize = 8;
-/// For this table and for the sieve's groups.
+/// For this table and for the unverified queue's groups.
 pub(super) const MOST_BUCKETS: usize = 1 << 14;
 pub(super) const OPENED_BYTES: usize = MOST_BUCKETS * size_of::<Bucket>();
 

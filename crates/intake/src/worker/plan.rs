@@ -208,7 +208,7 @@ impl Worker {
         round: usize,
         (load, now): (Load, Duration),
     ) {
-        let mut sieve = None;
+        let mut unverified_queue = None;
         for at in 0..plan.unverified.len() {
             let bundle = plan.unverified[at];
             let first = batch.first(bundle).expect("it was looked up");
@@ -216,12 +216,14 @@ impl Worker {
             {
                 (round == 1, Next::Check)
             } else {
-                let (sieve, own) =
-                    (sieve.get_or_insert_with(|| self.shared.sieve()), &batch.bundles[bundle]);
-                if round == 1 && sieve.use_grant(own.id) {
+                let (unverified_queue, own) = (
+                    unverified_queue.get_or_insert_with(|| self.shared.unverified_queue()),
+                    &batch.bundles[bundle],
+                );
+                if round == 1 && unverified_queue.use_grant(own.id) {
                     (true, Next::Check)
                 } else {
-                    sieve.savings.note_hashed(own.pending, now);
+                    unverified_queue.savings.note_hashed(own.pending, now);
                     (false, Next::Ask)
                 }
             };

@@ -24,7 +24,7 @@ pub trait Run: Send + Sync {
     /// Whether its source wants the room back. Its parked packets are then settled or turned away.
     fn is_needed(&self) -> bool;
 
-    /// Whether it is the sieve's own copy, which takes no room of the source's.
+    /// Whether it is the unverified queue's own copy, which takes no room of the source's.
     fn is_copy(&self) -> bool {
         false
     }
@@ -73,7 +73,7 @@ pub(super) struct Admitted {
     pub schedule: Arc<Schedule>,
 }
 
-/// A packet that has left the sieve, and that its worker must count or park again.
+/// A packet that has left the unverified queue, and that its worker must count or park again.
 pub(super) struct Taken {
     pub admitted: Arc<Admitted>,
     pub at: u16,

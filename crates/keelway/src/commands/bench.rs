@@ -30,7 +30,7 @@ enum Part {
         capture: PathBuf,
         #[command(flatten)]
         chain: ChainArgs,
-        /// Time it this often, each time from a fresh state
+        /// How many times to run it, each time from a fresh state
         #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
         runs: u32,
         /// Feed in at most this many packets at a time, as one read of a socket would

@@ -6,7 +6,7 @@ use keelway_fragment::Schedule;
 
 #[derive(clap::Args)]
 pub struct ChainArgs {
-    /// What `solana leader-schedule --output json` writes, or a folder of such files; repeatable
+    /// A leader schedule as `solana leader-schedule --output json` prints it, or a folder of such files. May be repeated
     #[arg(long, value_name = "FILE", required = true)]
     schedule: Vec<PathBuf>,
     /// The chain version that fragments must carry

@@ -17,10 +17,10 @@ pub struct ReloadArgs {
 
 #[derive(clap::Args)]
 pub struct SetIdentityArgs {
-    /// A Solana keypair file
+    /// The Solana keypair file of the key to switch to
     #[arg(value_name = "FILE")]
     keypair: PathBuf,
-    /// Switch even if the node has no tip, or has not caught up since it started
+    /// Switch even if the node does not know the current slot, or has not caught up since it started
     #[arg(long)]
     force: bool,
     #[command(flatten)]

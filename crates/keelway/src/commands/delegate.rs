@@ -10,7 +10,7 @@ use keelway_signature::{Keypair, PublicKey};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where to write the delegation; only an earlier delegation is replaced
+    /// Where to write the delegation. An existing file is replaced only if it holds a delegation
     #[arg(value_name = "FILE")]
     output: PathBuf,
     /// The validator's Solana keypair file
@@ -19,16 +19,16 @@ pub struct Args {
     /// The node's own public key, as `keelway init` prints it
     #[arg(long, value_name = "KEY")]
     to: PublicKey,
-    /// The chain on which it holds
+    /// The chain on which the delegation is valid
     #[arg(long, value_name = "N")]
     chain_version: u16,
-    /// The first slot in which it holds
+    /// The first slot in which the delegation is valid
     #[arg(long, value_name = "SLOT", default_value_t = 0)]
     first_slot: u64,
-    /// The last slot in which it holds; a day has 216,000 slots of 400 ms
+    /// The last slot in which the delegation is valid. A day has 216,000 slots of 400 ms
     #[arg(long, value_name = "SLOT")]
     last_slot: u64,
-    /// Its time of issue, by which it replaces delegations to other keys; now if unset
+    /// The time of issue, in milliseconds since 1970. A delegation replaces all that were issued earlier to other keys [default: now]
     #[arg(long, value_name = "T")]
     issued_unix_ms: Option<u64>,
 }

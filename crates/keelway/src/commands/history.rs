@@ -22,10 +22,10 @@ pub struct Args {
     chain: Option<BlockName>,
     #[command(flatten)]
     node: NodeArgs,
-    /// Write each block to DIR/SLOT.block, and each further version to DIR/SLOT.ID.block
+    /// Write each block to DIR/SLOT.block, and any other version of it to DIR/SLOT.ID.block
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
-    /// Print one JSON object a line
+    /// Print one JSON object on each line
     #[arg(long)]
     json: bool,
 }

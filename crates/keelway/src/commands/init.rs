@@ -18,7 +18,7 @@ pub const CONFIG_NAME: &str = "keelway.toml";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Folder for keelway.toml, identity.json and schedules/; made if missing
+    /// The folder for keelway.toml and identity.json. It is created if necessary, and no file in it is replaced
     #[arg(default_value = ".")]
     folder: PathBuf,
     #[command(flatten, next_help_heading = "Settings to write into the config")]

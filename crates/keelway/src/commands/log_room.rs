@@ -14,8 +14,10 @@ use keelway_stream::archive::{SUMMARY_FOLDER, summary_limit_bytes};
 use super::units;
 
 const FULL_BLOCK_BYTES: f64 = 40e6;
+/// Full blocks take 4 to 9% more in the log than their own bytes.
+const LOG_BYTES_PER_BLOCK_BYTE: f64 = 1.1;
 
-/// What full load puts into the log.
+/// The blocks' bytes that full load puts into the log, without the log's overhead.
 pub fn full_load_bytes_per_s(settings: &Settings) -> f64 {
     FULL_BLOCK_BYTES / settings.slot_timing().busiest().full_block_time().as_secs_f64()
 }
@@ -34,12 +36,12 @@ pub fn log_place(data_dir: &Path) -> PathBuf {
     nearest_existing(&data_dir.join(LOG_FOLDER)).into()
 }
 
-/// Such as `covers an outage of 85 s at full load`. A node fills at most half of its log from peers.
+/// Such as `covers an outage of 77 s at full load`. A node fills at most half of its log from peers.
 pub fn describe_cover(settings: &Settings) -> String {
     let log_limit_bytes = settings.log_limit.0;
     let half = log_limit_bytes.saturating_sub(summary_limit_bytes(log_limit_bytes)) / 2;
-    let outage =
-        units::span(Duration::from_secs_f64(half as f64 / full_load_bytes_per_s(settings)));
+    let logged_per_s = full_load_bytes_per_s(settings) * LOG_BYTES_PER_BLOCK_BYTE;
+    let outage = units::span(Duration::from_secs_f64(half as f64 / logged_per_s));
     format!("covers an outage of {outage} at full load")
 }
 

@@ -19,6 +19,8 @@ mod history;
 mod init;
 mod log;
 mod log_room;
+#[cfg(test)]
+mod manual_page;
 mod new_chain;
 mod node;
 mod peers;
@@ -40,47 +42,47 @@ mod whole_file;
 pub enum Command {
     /// Run a node
     Run(run::Args),
-    /// Write a commented config and an identity key
+    /// Write a commented config and a key for a new node
     Init(init::Args),
     /// Start a chain of your own, which needs no RPC
     Chain(new_chain::Args),
     /// Check this machine and config, and print the fix for each problem
     Doctor(doctor::Args),
-    /// Show what a running node is doing
+    /// Show what a running node is doing, and print the fix for each problem
     Status(status::Args),
-    /// Wait for a gap between the node's own slots in which it can be restarted
+    /// Wait until the node can be restarted without missing a slot that it leads
     WaitRestart(wait_restart::Args),
-    /// Have a running node read its config, schedules, peer list and delegation again
+    /// Make a running node read its config, schedules, peer list and delegation again
     Reload(control::ReloadArgs),
-    /// Switch a running node's key; a listed key makes it that member
+    /// Switch a running node to another key, to fail over or to rotate a key
     SetIdentity(control::SetIdentityArgs),
-    /// Let a node's own key act for a validator, whose key then stays elsewhere
+    /// Sign a delegation, so that a node can act for a validator without holding the validator's key
     Delegate(delegate::Args),
     /// Check a leader schedule and save it
     Schedule(schedule::Args),
     /// Make a peer list
     Peers(peers::Args),
-    /// Print every block from a slot on, and their ancestors, as a validator gets them
+    /// Print blocks as they arrive, with any missing ancestors, as a validator would get them
     Follow(follow::Args),
-    /// Make a file the block of a slot that your key leads
+    /// Sign a file and broadcast it as the block of a slot that your key leads
     Submit(submit::Args),
-    /// Print a running node's events as they come
+    /// Print the events in a running node's log, and then each new event
     Tail(tail::Args),
     /// Get a block by slot and id, from the log or from peers
     Fetch(fetch::Args),
     /// Get the blocks of a range of slots, oldest first, from the log and from peers
     History(history::Args),
-    /// Explain what became of one slot
+    /// Explain what happened to one slot
     Slot(slot::Args),
     /// Check or reset a data folder
     Log(log::Args),
-    /// Feed a capture through the pipeline and the log
+    /// Process a packet capture as a node would, and write out its blocks
     Replay(replay::Args),
-    /// Check conflict proofs
+    /// Check a proof that a leader signed conflicting fragments
     Proof(proof::Args),
     /// Time parts of the node
     Bench(bench::Args),
-    /// Run real nodes against a leader and hostile senders, and check every byte
+    /// Run a test cluster with leaders and hostile senders, and check every byte that it delivers
     Testnet(testnet::Args),
     /// Print shell completions
     Completions(completions::Args),

@@ -40,12 +40,12 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Write DIR/1, DIR/2 and so on, each with all that one member's node needs to run for ever
+    /// Write the folders DIR/1, DIR/2 and so on, each with everything that one member's node needs
     New {
         /// A new or empty folder
         #[arg(value_name = "DIR")]
         folder: PathBuf,
-        /// A validator's public key, its node's IP address and port, and its stake, which is 1 if left out; without KEY@, a key is made
+        /// One member: its public key, its node's IP address and port, and its stake. Leave out KEY@ to get a new key. The default stake is 1
         #[arg(long, value_name = "KEY@ADDR[=STAKE]", required = true, num_args = 1..)]
         member: Vec<Member>,
         #[command(flatten, next_help_heading = "Settings to write into each config")]

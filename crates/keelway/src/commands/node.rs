@@ -18,7 +18,7 @@ pub struct NodeArgs {
     /// The node's config file
     #[arg(long, value_name = "FILE", group = "node")]
     config: Option<PathBuf>,
-    /// The node's api-listen, as https://HOST:PORT; it refuses reload and set-identity
+    /// The address of a remote node's `api-listen`, as https://HOST:PORT. `reload` and `set-identity` don't work remotely
     #[arg(long, value_name = "URL", group = "node")]
     api: Option<String>,
     #[command(flatten)]
@@ -31,7 +31,7 @@ struct Credentials {
     /// With --api: the file that holds your token
     #[arg(long, value_name = "FILE")]
     token_file: Vec<PathBuf>,
-    /// With --api: PEM certificates to trust in place of the system's, such as the node's own
+    /// With --api: PEM certificates to trust instead of the system's, such as the node's self-signed certificate
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
 }
@@ -54,16 +54,16 @@ impl NodeArgs {
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("node").required(true))]
 pub struct NodesArgs {
-    /// The node's data folder; repeat it to fail over between nodes
+    /// The node's data folder. Repeat it to fail over between nodes
     #[arg(long, value_name = "DIR", group = "node")]
     data_dir: Vec<PathBuf>,
-    /// The node's API socket, if it is not in the data folder; may be repeated too
+    /// The node's API socket, if it is not in the data folder. May be repeated
     #[arg(long, value_name = "PATH", group = "node")]
     api_socket: Vec<PathBuf>,
-    /// The node's config file; may be repeated too
+    /// The node's config file. May be repeated
     #[arg(long, value_name = "FILE", group = "node")]
     config: Vec<PathBuf>,
-    /// The node's api-listen, as https://HOST:PORT; may be repeated too, with one --token-file for all or for each
+    /// The address of a remote node's `api-listen`, as https://HOST:PORT. May be repeated, with one --token-file for all nodes or one for each
     #[arg(long, value_name = "URL", group = "node")]
     api: Vec<String>,
     #[command(flatten)]

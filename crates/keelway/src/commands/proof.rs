@@ -23,9 +23,9 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Exit 0 if the proof shows its kind of conflict, and 1 if not
+    /// Exit with 0 if the proof is valid, and with 1 if it is not
     Verify {
-        /// One `conflict` line, as `tail --json` and `replay --json` print it; - is standard input
+        /// A file with one `conflict` line, as `slot --proof`, `tail --json` or `replay --json` prints it. Use - for standard input
         file: PathBuf,
         #[command(flatten)]
         chain: ChainArgs,

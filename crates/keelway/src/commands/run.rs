@@ -37,19 +37,19 @@ pub struct Args {
     settings: SettingsArgs,
     // It lets a chain start while many machines are off. It is off because a cut looks the same; turn it on
     // only if no silent member has newer blocks. See journal/unready-when-unsure.md.
-    /// For this start, become ready even if over a third of the members are silent and all others are starting too
+    /// Become ready even if over a third of the members don't answer and the rest are starting too. Use it only if no absent member has newer blocks
     #[arg(long)]
     cold_start: bool,
     // It keeps a node ready on a halted chain whose other members lie. It is off because a stuck tip looks
     // the same, and is far likelier; turn it on only if you know that the chain has halted. See
     // journal/unready-when-unsure.md.
-    /// For this start, stay ready while the tip stands still, even if most of the other members' stake is ahead
+    /// Stay ready while the tip stands still, even if most of the other members' stake is ahead. Use it only if the chain has halted
     #[arg(long)]
     trust_own_tip: bool,
-    /// How log lines on standard error look
+    /// The format of the messages on standard error
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     log_format: LogFormat,
-    /// The least severe lines logged: error, warn, info or debug
+    /// The least severe messages to print: error, warn, info or debug
     #[arg(long, value_name = "LEVEL", default_value = "info")]
     log_level: tracing::Level,
 }

@@ -21,9 +21,9 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Check the schedule on standard input, alone and against the others in FILE's folder, and save it
+    /// Save the schedule on standard input, unless it is malformed or contradicts another schedule in the same folder
     Save {
-        /// For a getLeaderSchedule reply, end the name with the epoch's first slot, as in leaders@864000.json
+        /// The file to write. For a getLeaderSchedule reply, end the name with the epoch's first slot, as in leaders@864000.json
         file: PathBuf,
     },
 }

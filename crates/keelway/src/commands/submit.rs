@@ -23,23 +23,23 @@ const NO_ANSWER: &str = "the node does not answer; it or its disk may be frozen"
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("when").required(true))]
 pub struct Args {
-    /// The block's bytes; - reads standard input
+    /// The file with the block's bytes. Use - for standard input
     file: PathBuf,
     #[command(flatten)]
     node: NodeArgs,
     /// The keypair file of the slot's leader
     #[arg(long, value_name = "KEY")]
     identity: PathBuf,
-    /// Lead this slot now; it must be in the node's window
+    /// Lead this slot now. It must be in the node's window
     #[arg(long, value_name = "S", group = "when")]
     slot: Option<u64>,
-    /// Wait until the key may lead, and lead that slot
+    /// Wait for the key's next slot, and lead that slot
     #[arg(long, group = "when")]
     next: bool,
-    /// The block to build on; the node's newest before the slot if unset
+    /// The block to build on [default: the node's newest block before the slot]
     #[arg(long, value_name = "SLOT:ID", value_parser = parse_parent)]
     parent: Option<BlockName>,
-    /// Folder for the note of the slots that the key has signed; KEY.signed if unset
+    /// The folder that records which slots the key has signed, so that it never signs one twice [default: KEY.signed]
     #[arg(long, value_name = "DIR")]
     signed_slots: Option<PathBuf>,
     /// Print a JSON object

@@ -17,7 +17,7 @@ const ANSWER_TIME_LIMIT: Duration = Duration::from_secs(3);
 pub struct Args {
     #[command(flatten)]
     node: NodeArgs,
-    /// If no gap has two minutes, wait for the longest of the next half hour
+    /// If no gap between the node's own slots lasts two minutes, wait for the longest gap in the next half hour
     #[arg(long)]
     best: bool,
 }

@@ -172,6 +172,19 @@ async fn a_node_is_unready_without_leaders_and_once_its_chain_has_restarted() {
 }
 
 #[tokio::test]
+async fn a_node_is_unready_once_its_rpc_has_been_down_for_longer_than_the_schedule_lasts() {
+    let rpc = MockRpc::at(10);
+    let rig = Rig::start(&[&rpc.flag(), "--slot-ms=50"]);
+    rig.until(|it| it.ready && last_slot(it) == 95).await;
+    rpc.state().fault = Some(("", Fault::HangUp));
+    let status = rig.until(|it| it.not_ready_reason.contains("passed the stored schedule")).await;
+    assert_eq!((status.ready, tip(&status)), (false, 10));
+    // A chain that has halted needs no further leaders.
+    rpc.state().fault = None;
+    assert_eq!(tip(&rig.until(|it| it.ready).await), 10);
+}
+
+#[tokio::test]
 async fn the_root_follows_the_finalized_slot_unless_a_host_sets_it() {
     let rpc = MockRpc::at(300);
     let rig = start(&[&rpc]);

@@ -50,8 +50,10 @@ pub async fn until(holds: impl AsyncFn() -> bool) {
     }
 }
 
-/// A loopback address that no other test program uses.
+/// A loopback address that no other test uses. Call it on the test's own thread.
+///
+/// It goes by the thread and not the process, since `cargo test` runs a program's tests side by side in one.
 pub fn own_address(number: u8) -> SocketAddr {
-    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let [_, _, high, low] = rustix::thread::gettid().as_raw_nonzero().get().to_be_bytes();
     ([127, high | 128, low, number], 16_900).into()
 }

@@ -231,7 +231,7 @@ fn one_slots_lies_hold_back_no_other_slot_and_cost_no_packet_while_memory_is_fre
 #[test]
 fn workers_that_are_short_of_time_lose_no_packet_of_small_sets_with_jitter() {
     const PAIRS: Shape = Shape { k: 2, m: 2 };
-    // Each set's two packets are further apart than the sieve holds packets.
+    // Each set's two packets are further apart than the unverified queue holds packets.
     let (mut rig, sets) = (rig_with(200 * MIB), block(9, &[PAIRS; 16_000]));
     rig.feed(&sets[0].fragments, Load::Normal);
     for position in [1, 2] {

@@ -55,6 +55,37 @@ fn sets_of_any_size_wait_100_ms_for_their_last_fragment_beside_liars_at_the_leas
     }
 }
 
+/// Brings 29 fragments of so many sets, which leaves 5 MiB short, and then the rest. None may have to wait.
+fn assert_finishes_late_sets(rig: &mut Rig, sets: usize) {
+    let honest = block(10, &even(32, sets));
+    honest.iter().for_each(|set| work(rig, &set.parity()[3..]));
+    assert!(rig.pipeline.shared.owner().incomplete_bytes() > 5 * MIB / 8 * 7);
+    for set in &honest {
+        work(rig, &set.data()[..3]);
+        assert_eq!(rig.pipeline.shared.owner().packets_aside(), 0);
+    }
+    rig.send(&[]);
+    rig.assert_delivered(&honest);
+}
+
+/// Bug 10202. The finished slot's packets earned it half of the memory, for which it had no use.
+#[test]
+fn a_slot_that_has_just_finished_takes_no_memory_from_the_next_one() {
+    let mut rig = rig_with(5 * MIB);
+    block(20, &even(32, 30)).iter().for_each(|set| work(&mut rig, &set.parity()[1..]));
+    rig.pass(Duration::from_millis(110));
+    block(9, &even(32, 100)).iter().for_each(|set| rig.feed(set.parity(), Load::Normal));
+    assert_finishes_late_sets(&mut rig, 92);
+}
+
+/// Bug 10202.
+#[test]
+fn an_expensive_slots_unfinished_sets_keep_no_cheap_slot_from_finishing_its_own() {
+    let mut rig = rig_with(5 * MIB);
+    block(20, &even(8, 150)).iter().for_each(|set| work(&mut rig, &set.parity()[1..]));
+    assert_finishes_late_sets(&mut rig, 90);
+}
+
 #[test]
 fn old_tiny_sets_are_dropped_no_faster_than_the_log_takes_them_and_leave_a_block_its_room() {
     let (mut rig, honest, lies) =

@@ -12,7 +12,7 @@ use crate::rig::*;
 /// A rig whose commits can be torn.
 fn rig_with(setup: Setup) -> Rig {
     let mut rig = Rig::with(setup);
-    rig.pipeline.books.write_witnesses(keelway_log::Syncs::One);
+    rig.pipeline.books.write_commit_copies(keelway_log::Syncs::One);
     rig.send(&everything(&block(1, &[SMALL])));
     rig
 }

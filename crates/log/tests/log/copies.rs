@@ -1,4 +1,4 @@
-//! What witnesses say of a log whose files were copied, and so have new inodes.
+//! What commit copies say of a log whose files were copied, and so have new inodes.
 
 use std::fs;
 use std::path::Path;
@@ -21,7 +21,7 @@ fn open(folder: &Path) -> Result<Log, LogError> {
 fn crashed() -> (TempDir, [usize; 3]) {
     let folder = tempfile::tempdir().unwrap();
     let mut log = open(folder.path()).unwrap();
-    log.write_witnesses(Syncs::One);
+    log.write_commit_copies(Syncs::One);
     let ends = [1, 2, 3].map(|byte| {
         log.append(b"set", vec![byte; 10_000].into());
         log.append(b"event", "".into());

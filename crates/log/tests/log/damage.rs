@@ -353,11 +353,11 @@ fn a_writer_that_starts_a_segment_during_each_try_of_a_reader_is_not_damage() {
 }
 
 #[test]
-fn with_witnesses_no_damage_to_a_commit_that_was_shown_passes_for_a_torn_tail() {
+fn with_commit_copies_no_damage_to_a_commit_that_was_shown_passes_for_a_torn_tail() {
     for commits in 1..30 {
         let (disk, mut model) = (SimDisk::new(commits), Model::new(commits));
         let mut log = open(&disk).unwrap();
-        log.write_witnesses(Syncs::One);
+        log.write_commit_copies(Syncs::One);
         model.write(&mut log, commits as _).unwrap();
         let last = log.append(b"meta", vec![1; 5000].into());
         log.commit().unwrap();
@@ -374,11 +374,11 @@ fn with_witnesses_no_damage_to_a_commit_that_was_shown_passes_for_a_torn_tail() 
 }
 
 #[test]
-fn the_witness_of_a_commit_that_was_rolled_back_makes_no_torn_tail_damage() {
+fn the_copy_of_a_commit_that_was_rolled_back_makes_no_torn_tail_damage() {
     for (seed, steps) in (0..20).flat_map(|seed| (0..12).map(move |steps| (seed, steps))) {
         let disk = SimDisk::new(seed);
         let mut log = open(&disk).unwrap();
-        log.write_witnesses(Syncs::One);
+        log.write_commit_copies(Syncs::One);
         let mut ends = Vec::new();
         for _ in 0..2 {
             log.append(b"meta", vec![1; 9000].into());
@@ -388,7 +388,7 @@ fn the_witness_of_a_commit_that_was_rolled_back_makes_no_torn_tail_damage() {
         drop(log);
         disk.open(&segment_name(0)).unwrap().truncate(ends[0].offset().into()).unwrap();
         let mut log = open(&disk).unwrap();
-        log.write_witnesses(Syncs::One);
+        log.write_commit_copies(Syncs::One);
         assert_eq!(log.reader().end(), ends[0]);
         disk.crash_after(steps);
         log.append(b"meta", vec![2; 9000].into());

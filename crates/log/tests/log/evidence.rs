@@ -1,4 +1,4 @@
-//! A start erases no commit that readers were shown while a sound head or witness speaks for it.
+//! A start erases no commit that readers were shown while a sound head or commit copy speaks for it.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -18,16 +18,16 @@ fn start(disk: &SimDisk) -> Result<Log, LogError> {
 }
 
 /// A log whose commits overlap, and the offsets of all after the first. Some are seals, and some too long
-/// for a witness to copy.
+/// for a full commit copy.
 fn overlapping(seed: u64, syncs: Syncs) -> (SimDisk, Vec<Range<u32>>) {
     let (disk, mut random) = (SimDisk::new(seed), ChaCha8Rng::seed_from_u64(seed));
     let mut log = start(&disk).unwrap();
-    log.write_witnesses(syncs);
+    log.write_commit_copies(syncs);
     log.append(b"first", "".into());
     log.commit().unwrap();
     disk.open(&segment_name(0)).unwrap().allocate(OPTIONS.segment_bytes, 0).unwrap();
     let mut log = start(&disk).unwrap();
-    log.write_witnesses(syncs);
+    log.write_commit_copies(syncs);
     let (mut commits, mut in_flight) = (Vec::new(), VecDeque::new());
     for _ in 0..random.random_range(15..30) {
         while !log.may_overlap() || (!in_flight.is_empty() && random.random_ratio(1, 3)) {
@@ -98,7 +98,7 @@ fn no_stretch_of_zeros_passes_for_a_torn_tail() {
 }
 
 #[test]
-fn a_witness_that_is_misread_once_still_speaks_for_its_commit() {
+fn a_commit_copy_that_is_misread_once_still_speaks_for_its_commit() {
     let (disk, commits) = overlapping(1, Syncs::One);
     let (last, ring_end) = (commits.last().unwrap(), commits[0].start);
     disk.rot_at(&segment_name(0), u64::from(last.start) + 3);

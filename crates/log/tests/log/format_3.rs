@@ -17,7 +17,7 @@ fn open(folder: &Path) -> Result<Log, LogError> {
     Log::open(Arc::new(RealDisk::open(folder).unwrap()), TINY)
 }
 
-/// Turns a log of one segment without witnesses into what 0.6.0 would have written.
+/// Turns a log of one segment without commit copies into what 0.6.0 would have written.
 fn lower_format(folder: &Path, ends: &[usize]) {
     let sealed = |seed, body: &[u8]| {
         let mut block = [&XxHash3_64::oneshot_with_seed(seed, body).to_le_bytes(), body].concat();
@@ -110,11 +110,11 @@ fn a_commit_that_left_no_trace_is_damage_only_in_the_file_that_it_went_to() {
 }
 
 #[test]
-fn the_first_commit_raises_the_format_and_brings_witnesses_in_place_of_the_receipts() {
+fn the_first_commit_raises_the_format_and_brings_commit_copies_in_place_of_the_receipts() {
     let (folder, _) = crashed();
     let mut log = open(folder.path()).unwrap();
     let before = read_all(&log.reader()).unwrap();
-    log.write_witnesses(Syncs::One);
+    log.write_commit_copies(Syncs::One);
     log.append(b"first", "".into());
     log.commit().unwrap();
     assert!(!folder.path().join("receipts").exists());

@@ -103,7 +103,7 @@ fn a_crash_keeps_the_first_few_commits_in_flight_and_is_never_taken_for_damage()
             if !disk.has_crashed() {
                 let mut log = opened.unwrap();
                 if seed >= 150 {
-                    log.write_witnesses(if seed % 2 == 0 { Syncs::One } else { Syncs::Two });
+                    log.write_commit_copies(if seed % 2 == 0 { Syncs::One } else { Syncs::Two });
                 }
                 writer.check(&log);
                 writer.write(&mut log, 1000).unwrap_err();
@@ -133,7 +133,7 @@ fn a_crash_tears_only_the_replaceable_blobs_of_commits_in_flight_and_is_never_ta
             _ = open(&disk).and_then(|mut log| log.seal());
             disk.power_loss();
             let mut log = open(&disk).unwrap();
-            log.write_witnesses(Syncs::One);
+            log.write_commit_copies(Syncs::One);
             writer.check(&log);
             disk.crash_after(writer.model.random.random_range(0..60));
             writer.write(&mut log, 1000).unwrap_err();

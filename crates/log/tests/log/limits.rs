@@ -122,7 +122,7 @@ fn a_program_that_takes_all_free_room_gets_half_the_log_at_most() {
 }
 
 #[test]
-fn a_log_that_reuses_its_files_on_a_full_disk_finds_room_for_its_first_witnesses() {
+fn a_log_that_reuses_its_files_on_a_full_disk_finds_room_for_its_first_commit_copies() {
     let disk = SimDisk::new(1);
     let open = || Log::open(Arc::new(disk.clone()), Options::new(7, (8 << 20) + 100_000)).unwrap();
     let (mut log, mut model) = (open(), Model::new(1));
@@ -134,7 +134,7 @@ fn a_log_that_reuses_its_files_on_a_full_disk_finds_room_for_its_first_witnesses
     model.write(&mut open(), 100).unwrap();
 
     let mut log = open();
-    log.write_witnesses(Syncs::One);
+    log.write_commit_copies(Syncs::One);
     model.write(&mut log, 4000).unwrap();
     disk.power_loss();
     model.check(&open().reader());

@@ -72,10 +72,10 @@ fn a_light_log_stays_small() {
 fn taking_room_keeps_what_a_file_holds_and_both_writes_of_a_commit_arrive() {
     let (folder, block) = (tempfile::tempdir().unwrap(), BLOCK_BYTES as u64);
     let file = RealDisk::open(&folder).unwrap().open_or_create("file").unwrap();
-    let [old, commit, witness] = [1, 2, 3].map(|it| Blocks::holding(&[it; BLOCK_BYTES]));
+    let [old, commit, commit_copy] = [1, 2, 3].map(|it| Blocks::holding(&[it; BLOCK_BYTES]));
     file.write_durably(0, &old).unwrap();
     file.allocate(200 * block, 100 * block).unwrap();
-    file.write_both_durably([(150 * block, &commit), (99 * block, &witness)]).unwrap();
+    file.write_both_durably([(150 * block, &commit), (99 * block, &commit_copy)]).unwrap();
     let mut expected = vec![0; 200 * BLOCK_BYTES];
     for (at, byte) in [(0, 1), (150, 2), (99, 3)] {
         expected[at * BLOCK_BYTES..][..BLOCK_BYTES].fill(byte);
@@ -84,11 +84,11 @@ fn taking_room_keeps_what_a_file_holds_and_both_writes_of_a_commit_arrive() {
 }
 
 #[test]
-fn a_busy_logs_new_file_has_no_hole_among_its_witnesses() {
+fn a_busy_logs_new_file_has_no_hole_among_its_commit_copies() {
     let folder = tempfile::tempdir().unwrap();
     let options = Options { segment_bytes: 1 << 20, ..Options::new(7, 1 << 30) };
     let mut log = Log::open(Arc::new(RealDisk::open(&folder).unwrap()), options).unwrap();
-    log.write_witnesses(Syncs::One);
+    log.write_commit_copies(Syncs::One);
     // A log is busy if this takes under 2 s, which a stalled machine may need several tries for.
     let next = folder.path().join("0000000001.segment");
     while next.metadata().map_or(0, |it| it.len()) == 0 {
@@ -189,7 +189,7 @@ pub fn end_writer(log: Log, folder: &std::path::Path) {
     std::fs::File::open(folder).unwrap().lock_shared().unwrap();
 }
 
-/// Bug 3113. A commit's witness can reach the disk before the rest of it.
+/// Bug 3113. A commit's copy can reach the disk before the rest of it.
 #[test]
 fn a_reader_takes_a_faulty_last_commit_for_torn_only_once_its_writer_has_gone() {
     use std::os::unix::fs::FileExt;
@@ -197,7 +197,7 @@ fn a_reader_takes_a_faulty_last_commit_for_torn_only_once_its_writer_has_gone() 
         let folder = tempfile::tempdir().unwrap();
         let read = || LogReader::open(Arc::new(RealDisk::open_read_only(&folder).unwrap()));
         let mut log = Log::open(Arc::new(RealDisk::open(&folder).unwrap()), TINY).unwrap();
-        log.write_witnesses(keelway_log::Syncs::One);
+        log.write_commit_copies(keelway_log::Syncs::One);
         Model::new(4).write(&mut log, 1).unwrap();
         let start = log.reader().end();
         log.append_replaceable(b"set", vec![7; 10_000].into());

@@ -1,4 +1,4 @@
-//! Commits that a start puts back from their witnesses, and the blobs that they then lack.
+//! Commits that a start puts back from their copies, and the blobs that they then lack.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ struct Crashed {
 
 fn start(disk: &SimDisk) -> Log {
     let mut log = open(disk).unwrap();
-    log.write_witnesses(Syncs::One);
+    log.write_commit_copies(Syncs::One);
     log
 }
 
@@ -212,7 +212,7 @@ fn a_fault_in_a_commit_that_a_later_one_calls_durable_is_damage() {
 }
 
 #[test]
-fn a_witness_outlasts_the_crash_of_the_next_runs_first_commit() {
+fn a_commit_copy_outlasts_the_crash_of_the_next_runs_first_commit() {
     for (seed, steps) in (0..12).flat_map(|seed| (0..4).map(move |steps| (seed, steps))) {
         let it = crashed(seed);
         let mut log = start(&it.disk);
@@ -220,7 +220,7 @@ fn a_witness_outlasts_the_crash_of_the_next_runs_first_commit() {
         log.append(b"started", "".into());
         _ = log.commit();
         it.disk.power_loss();
-        // The new commit is lost whole, so only the old one's witness tells of it.
+        // The new commit is lost whole, so only the old one's copy tells of it.
         it.lose(it.commit.start.offset()..it.commit.end.offset() + BLOCK_BYTES as u32);
         match open(&it.disk) {
             Ok(log) => it.assert_lacks_only_the_set(&log.reader()),

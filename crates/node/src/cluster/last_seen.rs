@@ -1,8 +1,8 @@
 //! Keeps in the data folder where moved members and spares last were. Without that, a node could not
 //! find its peers once all had left their listed addresses. The file also has the later takeover for
-//! which the node only stands in.
+//! which the node only stands in, and the other members' takeovers.
 //!
-//! Each address must prove its key again, so a file that is stale, damaged or missing costs only time, or a warning.
+//! Each address must prove its key again. Without the file, the node starts as one on a new folder does.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_fragment::PublicKey;
-use keelway_log::{BLOCK_BYTES, Blocks, Disk};
+use keelway_log::Disk;
+use keelway_log::state_file::{read_text, replace_text};
 use keelway_peers::net::{Directory, LaterTakeover};
 use keelway_pool::Task;
 
@@ -19,47 +20,26 @@ const FILE_NAME: &str = "addresses";
 /// Many members may move at once, and one may never stop.
 const WRITE_AFTER: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
-/// More than the longest list needs.
-const MOST_BYTES: u64 = 24 << 20;
 
-/// Begins the line of a later takeover.
+/// These begin the line of a later takeover of this node's key, and that of another member's takeover.
 const LATER: &str = "later ";
+const PEERS: &str = "takeover ";
 
 #[derive(PartialEq)]
 pub struct LastSeen {
     pub addresses: BTreeMap<PublicKey, SocketAddr>,
     pub later_takeover: Option<LaterTakeover>,
+    pub peers_takeovers: Vec<LaterTakeover>,
 }
 
 impl LastSeen {
     fn by(directory: &Directory) -> Self {
-        Self { addresses: directory.last_seen(), later_takeover: directory.later_takeover() }
+        Self {
+            addresses: directory.last_seen(),
+            later_takeover: directory.later_takeover(),
+            peers_takeovers: directory.peers_takeovers(),
+        }
     }
-}
-
-/// Empty if the file can't be read.
-pub fn read_text(folder: &dyn Disk, name: &str) -> String {
-    let read = || {
-        let file = folder.open(name)?;
-        file.read(0, (file.size()?.min(MOST_BYTES) as usize).next_multiple_of(BLOCK_BYTES))
-    };
-    String::from_utf8_lossy(&read().unwrap_or_default()).into()
-}
-
-/// A crash leaves the old text or the new. Empty lines fill the last block.
-pub fn replace_text(folder: &dyn Disk, name: &str, mut text: String) -> io::Result<()> {
-    text += &"\n".repeat(BLOCK_BYTES - text.len() % BLOCK_BYTES);
-    replace_file(folder, name, text.as_bytes())
-}
-
-/// Takes whole blocks. A crash leaves the old file or the new one.
-pub fn replace_file(folder: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
-    let next = format!("{name}.next");
-    let file = folder.open_or_create(&next)?;
-    file.truncate(0)?;
-    file.write_durably(0, &Blocks::holding(bytes))?;
-    folder.rename(&next, name)?;
-    folder.sync_folder()
 }
 
 pub fn read(folder: &dyn Disk) -> LastSeen {
@@ -67,15 +47,16 @@ pub fn read(folder: &dyn Disk) -> LastSeen {
         let (key, address) = line.split_once(' ')?;
         Some((key.parse().ok()?, address.parse().ok()?))
     };
-    let parse_later = |line: &str| {
-        let mut words = line.strip_prefix(LATER)?.split(' ');
+    let parse_takeover = |line: &str, prefix| {
+        let mut words = line.strip_prefix(prefix)?.split(' ');
         let (identity, number) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
         Some(LaterTakeover { identity, number, address: words.next()?.parse().ok() })
     };
     let text = read_text(folder, FILE_NAME);
     LastSeen {
         addresses: text.lines().filter_map(parse).collect(),
-        later_takeover: text.lines().find_map(parse_later),
+        later_takeover: text.lines().find_map(|line| parse_takeover(line, LATER)),
+        peers_takeovers: text.lines().filter_map(|line| parse_takeover(line, PEERS)).collect(),
     }
 }
 
@@ -108,11 +89,14 @@ impl Writer {
         None
     }
 
-    fn write(&self, LastSeen { addresses, later_takeover }: &LastSeen) -> io::Result<()> {
+    fn write(&self, seen: &LastSeen) -> io::Result<()> {
+        let LastSeen { addresses, later_takeover, peers_takeovers } = seen;
         let mut text: String = addresses.iter().map(|(key, at)| format!("{key} {at}\n")).collect();
-        if let Some(LaterTakeover { identity, number, address }) = later_takeover {
+        let own = later_takeover.iter().map(|it| (LATER, it));
+        for (prefix, takeover) in own.chain(peers_takeovers.iter().map(|it| (PEERS, it))) {
+            let LaterTakeover { identity, number, address } = takeover;
             let address = address.map_or("unknown".into(), |at| at.to_string());
-            text += &format!("{LATER}{identity} {number} {address}\n");
+            text += &format!("{prefix}{identity} {number} {address}\n");
         }
         replace_text(&*self.folder, FILE_NAME, text)
     }

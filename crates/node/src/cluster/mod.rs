@@ -34,7 +34,6 @@ use tokio::sync::watch;
 
 pub use self::ahead::Ahead;
 pub use self::delegation::delegation_status;
-pub use self::last_seen::{read_text, replace_file, replace_text};
 use self::member::Member;
 pub use self::member::takes_hosts_blocks;
 pub use self::peering::{NO_TIP, NOT_JOINED, listen_on};
@@ -42,7 +41,7 @@ use self::peering::{Peering, Run, Standing};
 use self::takeover::Receipt;
 pub use self::takeover::takeover_fault;
 use crate::core::Core;
-use crate::runs::runs;
+use crate::leading::runs::runs;
 use crate::{NodeError, NodeHandle, Settings, SettingsSource, observing};
 
 /// The host's fragments are fed in runs of this many, so that the relay's queue can't overflow.
@@ -255,7 +254,7 @@ impl Cluster {
 
     /// Begins a draft for a caller, if there is room for one more.
     pub fn fetch_ahead(&self, block: BlockName, leader: PublicKey, plan: Plan) -> Option<Ahead> {
-        let (peering, drafts) = (self.peering()?, crate::fetch::drafts(&self.core));
+        let (peering, drafts) = (self.peering()?, crate::blocks::fetch::drafts(&self.core));
         self.core.can_lend_to_transfers().then_some(())?;
         Ahead::begin(peering, move || drafts.for_caller(block, leader), plan)
     }

@@ -7,10 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_log::Disk;
+use keelway_log::state_file::{read_text, replace_text};
 use keelway_peers::net::{Directory, StoredRecord, UncheckedRecord};
 use keelway_pool::Task;
-
-use super::last_seen::{read_text, replace_text};
 
 const FILE_NAME: &str = "records";
 const PROVED: &str = " proved";

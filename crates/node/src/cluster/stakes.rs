@@ -119,7 +119,7 @@ fn slot_counts(epoch: &Epoch) -> BTreeMap<PublicKey, u64> {
     counts
 }
 
-/// What each validator's duty and word go by. All nodes must get the same, but only some RPCs give exact
+/// What each validator's duty and vote go by. All nodes must get the same, but only some RPCs give exact
 /// stakes, while every source has the same leaders. So a validator's count of slots stands for its stake,
 /// unless a host gives stakes that its leaders were not drawn by.
 fn weights(source: Source, epoch: &SetEpochRequest) -> BTreeMap<PublicKey, u64> {

@@ -66,7 +66,6 @@ impl Chain {
                 return self.note_outcome(set.claim.key.slot, |it| it.is_repaired = true);
             }
             Record::Event { event, .. } => event,
-            Record::Floor { .. } => return self.review(sequencer),
             _ => return,
         };
         self.descent.seats = sequencer.window().map_or(self.descent.seats, |window| window.seats);
@@ -101,7 +100,6 @@ impl Chain {
             let parent_slot = Block::parent(parent_slot, &parent_id).id.map(|_| parent_slot);
             self.note_outcome(slot, |it| it.parent_slot = parent_slot);
         }
-        self.review(sequencer);
     }
 
     /// The parents' slots of the recent blocks up to `tip`.
@@ -119,11 +117,11 @@ impl Chain {
         schedule: &Schedule,
     ) -> Option<MissingAncestor> {
         let missing = self.missing.iter().copied().filter(|it| Some(it.slot) > root);
-        missing.max_by_key(|it| (it.is_inside, !self.is_one_keys_word(it.slot, schedule), it.slot))
+        missing.max_by_key(|it| (it.is_inside, !self.rests_on_one_key(it.slot, schedule), it.slot))
     }
 
     /// A key can keep its seat for many rounds, and build on a block that it has shown to nobody.
-    fn is_one_keys_word(&self, slot: u64, schedule: &Schedule) -> bool {
+    fn rests_on_one_key(&self, slot: u64, schedule: &Schedule) -> bool {
         let seats = self.descent.seats;
         let later = self.outcomes.range(slot..).filter(|it| it.1.has_block).map(|it| *it.0);
         let mut own = later.filter(|&it| seats.of(it) == seats.of(slot));
@@ -144,7 +142,21 @@ impl Chain {
         }
     }
 
-    fn review(&mut self, sequencer: &Sequencer) {
+    /// Whether the record may change which blocks are missing.
+    pub fn is_due_for_review(record: &Record) -> bool {
+        use Event::{Abandoned, Block, Gap, Late};
+        matches!(
+            record,
+            Record::Floor { .. }
+                | Record::Event {
+                    event: Block { .. } | Late { .. } | Abandoned { .. } | Gap { .. },
+                    ..
+                }
+        )
+    }
+
+    /// Call it once for all the records of a commit, since it visits every owed slot.
+    pub fn review(&mut self, sequencer: &Sequencer) {
         let whole = self.torn.extract_if(.., |(block, _)| !sequencer.is_block_torn(block.slot));
         whole.for_each(|(block, parent)| self.descent.note_block(block, parent));
         let is_lacking =

@@ -6,6 +6,7 @@ use futures_util::{StreamExt, stream::FuturesOrdered};
 use keelway_epochs::{EPOCH_FOLDER, Epochs};
 use keelway_fragment::{Keypair, Signer};
 use keelway_ledger::{LOG_FOLDER, LedgerError};
+use keelway_log::state_file::{read_text, replace_text};
 use keelway_log::{Disk, RealDisk};
 use keelway_observers::Upstream;
 use keelway_observers::message::Welcome;
@@ -13,9 +14,9 @@ use keelway_observers::net::{ask_chain, with_default_timing, without_dropped};
 use keelway_peers::net::Endpoint;
 use keelway_types::{Rules, SlotTiming};
 
-use crate::cluster::{read_text, replace_text};
+use crate::chain::rpc;
 use crate::settings::MemoryPlan;
-use crate::{NodeError, Settings, rpc};
+use crate::{NodeError, Settings};
 
 const KEY_FILE: &str = "observer-key.json";
 /// The slot lengths that an upstream gave last, so that a restart needs none to answer.

@@ -71,7 +71,7 @@ impl Args for SettingsArgs {
             .long("config")
             .value_name("FILE")
             .value_parser(clap::value_parser!(PathBuf))
-            .help("TOML file with any of the settings below; flags win");
+            .help("A TOML file with any of the settings below. Flags override it");
         let defaults = as_table(&Settings::default());
         // A default known to clap would override the file, so it appears only in the help.
         let with_default = |flag: &Arg| match defaults.get(name_of(flag)) {

@@ -287,3 +287,36 @@ async fn nodes_that_listen_on_every_interface_find_their_own_address() {
     };
     until("each has found both", || chain.rig.nodes.values().all(sends_to_both)).await;
 }
+
+#[tokio::test]
+async fn without_a_list_a_starter_does_not_catch_up_from_a_replaced_primary() {
+    let mut chain = Chain::new();
+    chain.add_epoch(&[0, 1]);
+    (0..2).for_each(|node| chain.start(node, node));
+    chain.until_settled(&[0, 1]).await;
+    chain.start(2, 1);
+    chain.rig.until_role(2, "spare").await;
+    chain.rig.until_ready().await;
+    chain.rig.take_over(2, 1);
+    chain.until_settled(&[0, 2]).await;
+    (0..3).for_each(|node| chain.rig.stop(node));
+
+    // It takes connections, and answers none.
+    let _silent = std::net::TcpListener::bind(chain.rig.address(2)).unwrap();
+    (0..2).for_each(|node| chain.start(node, node));
+    chain.rig.until_unready_for(0, crate::recall::AWAITS_TAKEOVER).await;
+}
+
+#[tokio::test]
+async fn without_a_list_two_starters_of_four_wait_for_the_silent_members() {
+    let mut chain = Chain::new();
+    chain.add_epoch(&[0, 1, 2, 3]);
+    (0..4).for_each(|node| chain.start(node, node));
+    chain.until_settled(&[0, 1, 2, 3]).await;
+    (0..4).for_each(|node| chain.rig.stop(node));
+
+    // They take connections, and answer none.
+    let _silent = [2, 3].map(|it| std::net::TcpListener::bind(chain.rig.address(it)).unwrap());
+    (0..2).for_each(|node| chain.start(node, node));
+    chain.rig.until_unready_for(0, "of the cluster is silent").await;
+}

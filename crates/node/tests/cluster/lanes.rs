@@ -1,4 +1,4 @@
-//! Keyed permits, lanes and witnesses, on running nodes.
+//! Keyed permits, lanes and monitors, on running nodes.
 
 use keelway_peers::{Peer, PeerList};
 

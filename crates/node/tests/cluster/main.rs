@@ -12,6 +12,7 @@ mod moves;
 mod observers;
 mod outages;
 mod promises;
+mod recall;
 mod restart_risk;
 mod rig;
 mod rivals;
@@ -214,6 +215,7 @@ async fn a_reload_mends_an_address_and_a_bad_list_changes_nothing() {
     rig.write_list();
     let error = rig.nodes[&0].reload().unwrap_err().to_string();
     assert!(error.contains("peers: has no line for this node"), "{error}");
+    assert!(error.contains("check `identity`"), "{error}");
     let block = Block::new(TIP, 1, 0);
     rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();
     rig.all_deliver(&block).await;

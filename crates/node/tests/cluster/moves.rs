@@ -458,6 +458,7 @@ async fn a_spare_can_not_aim_its_primarys_stream_at_a_third_party() {
     for _ in 0..2 {
         timeout(PATIENCE, calls.accept()).await.unwrap().unwrap();
     }
+    assert_eq!(rig.member(3).announced_address, rig.address(8).to_string());
     assert!(rig.member(1).spares.is_empty());
     let is_named = || rig.member(1).unreached_spares == [rig.address(8).to_string()];
     until("the status names it", is_named).await;

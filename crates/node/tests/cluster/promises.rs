@@ -130,9 +130,9 @@ async fn a_release_without_seats_is_cut_off_once_the_chain_has_several() {
 }
 
 /// Keeps all that it is asked to sign.
-struct Witness(Keypair, Mutex<Vec<Vec<u8>>>);
+struct RecordingSigner(Keypair, Mutex<Vec<Vec<u8>>>);
 
-impl Signer for Witness {
+impl Signer for RecordingSigner {
     fn public(&self) -> PublicKey {
         self.0.public()
     }
@@ -145,15 +145,15 @@ impl Signer for Witness {
 
 #[tokio::test]
 async fn a_handshake_signs_nothing_that_could_pass_as_a_root() {
-    let witnesses = [0, 1].map(|node| Arc::new(Witness(key(node), Mutex::default())));
-    let [client, server] = witnesses.clone().map(|witness| Endpoint::new(witness, CHAIN));
+    let signers = [0, 1].map(|node| Arc::new(RecordingSigner(key(node), Mutex::default())));
+    let [client, server] = signers.clone().map(|signer| Endpoint::new(signer, CHAIN));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let connecting = client.connect(key(1).public(), listener.local_addr().unwrap());
     let accepting = async { server.accept(listener.accept().await.unwrap().0).await };
     let (connected, accepted) = tokio::join!(connecting, accepting);
     assert!(connected.is_ok() && accepted.is_ok());
-    for witness in witnesses {
-        let signed = witness.1.lock();
+    for signer in signers {
+        let signed = signer.1.lock();
         assert!(!signed.is_empty());
         assert!(signed.iter().all(|message| message.starts_with(&[b' '; 64])));
     }

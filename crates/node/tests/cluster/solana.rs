@@ -168,6 +168,30 @@ async fn a_marker_moves_the_parent_on_every_stream_whatever_the_order_and_across
     }
 }
 
+/// Bug 10440.
+#[tokio::test]
+async fn a_marker_moves_the_parent_of_a_block_without_a_header() {
+    let (mut rig, [_, kept, skipped, ..]) = (solana_rig(2), handover(TIP - 8));
+    let quirks = Quirks { moves_to: Some(&kept), lacks_header: true, ..Quirks::default() };
+    let (slot, moved) = (TIP - 5, Led::new(TIP - 5, Some(&skipped), quirks));
+    start_all(&mut rig).await;
+    for set in moved.block.sets.chunks(1).rev() {
+        let part = Block { slot, bytes: Vec::new(), sets: set.to_vec() };
+        rig.nodes[&0].submit_fragments(part.fragments()).await.unwrap();
+    }
+    for node in rig.nodes.values() {
+        let events = follow_until(node, Inventory::from_slot(slot), slot).await;
+        let voids = |it: &&_| matches!(it, FollowKind::Range(it) if it.voids_earlier);
+        assert_eq!(events.iter().filter(voids).count(), 1);
+        let block = events.iter().find_map(|it| match it {
+            FollowKind::Block(block) => Some(block),
+            _ => None,
+        });
+        check_moved(block.unwrap(), &moved, &kept);
+        check_moved(&node.fetch_block(slot, moved.id).await.unwrap().block, &moved, &kept);
+    }
+}
+
 #[tokio::test]
 async fn every_call_takes_either_id_from_the_log_from_a_peer_and_from_a_log_of_other_rules() {
     for written_under in [Rules::Solana, Rules::Keelway] {

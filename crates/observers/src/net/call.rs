@@ -10,7 +10,7 @@ use keelway_signature::PublicKey;
 use keelway_types::Rules;
 use tokio::time::timeout;
 
-use super::desk::PIECE_TIME;
+use super::server::PIECE_TIME;
 use crate::Upstream;
 use crate::message::{Ask, Follow, RULES_SINCE, Told, Welcome};
 

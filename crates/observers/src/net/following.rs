@@ -20,11 +20,11 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 use twox_hash::XxHash3_64;
 
 use super::call::{Call, welcome_in};
+use super::locator::UpstreamLocator;
 use super::notes::Notes;
 use super::ranking::Ranking;
+use super::revocation::Inquiry;
 use super::trust::Trust;
-use super::whereabouts::Whereabouts;
-use super::witnesses::Inquiry;
 use super::{Host, Places, Tickets};
 use crate::message::{Ask, Beacon, Challenge, Follow, Refusal, Told, Welcome};
 use crate::{Audit, Chooser, Quality, Upstream};
@@ -62,7 +62,7 @@ pub struct UpstreamReport {
 pub struct Following {
     /// The chooser and the maps below know each by this address, wherever it is now.
     named: Vec<Upstream>,
-    whereabouts: Whereabouts,
+    locator: UpstreamLocator,
     entrypoints: Vec<SocketAddr>,
     /// The node's UDP port, as upstreams reach it.
     port: u16,
@@ -103,7 +103,7 @@ impl Following {
         let chooser = Chooser::new(addresses, entrypoints.clone(), rand::random(), Duration::ZERO);
         let notes = Notes::parse(notes);
         Self {
-            whereabouts: Whereabouts::new(&named, moves, &notes.trails, port),
+            locator: UpstreamLocator::new(&named, moves, &notes.trails, port),
             ranking: Ranking::new(&named, notes, &tickets.directory.endpoint()),
             named,
             entrypoints,
@@ -128,7 +128,7 @@ impl Following {
             (self.chooser.lock(), self.keys.lock(), self.troubles.lock());
         let linked = chooser.links().iter().map(|it| self.upstream_at(it.address));
         let report = |upstream @ Upstream { address, .. }| {
-            let present @ Upstream { key, .. } = self.whereabouts.of(upstream);
+            let present @ Upstream { key, .. } = self.locator.of(upstream);
             let link = chooser.link(address);
             let trouble = link.map_or(Some("it has not answered yet"), |it| it.trouble());
             UpstreamReport {
@@ -178,8 +178,7 @@ impl Following {
             }
             None => {
                 let challenge = Challenge::parse(packet.bytes).map(|it| self.take_challenge(it));
-                let beacon =
-                    || Beacon::parse(packet.bytes).map(|it| self.whereabouts.take_beacon(it));
+                let beacon = || Beacon::parse(packet.bytes).map(|it| self.locator.take_beacon(it));
                 challenge.or_else(beacon).is_none()
             }
         });
@@ -231,7 +230,7 @@ impl Following {
     /// Apart from the connections, whose places a slow disk must not cost.
     pub(super) async fn store_trails(&self, host: &impl Host) {
         loop {
-            let trails = self.whereabouts.next_trails().await;
+            let trails = self.locator.next_trails().await;
             self.ranking.change_notes(host, |it| it.trails = trails).await;
         }
     }
@@ -258,10 +257,10 @@ impl Following {
                     .note_no_upstream(format!("no upstream feeds it ({})", troubles.join("; ")));
             }
         } else if connections == links || self.started.elapsed() >= FIRST_CALLS_TIME {
-            let present = |address| self.whereabouts.of(self.upstream_at(address)).address;
+            let present = |address| self.locator.of(self.upstream_at(address)).address;
             let mut sources =
                 Vec::from_iter(self.keys.lock().iter().map(|(at, it)| (it.identity, present(*at))));
-            // A lost upstream still counts, so that the others' word alone does not pass for everyone's.
+            // A lost upstream still counts, so that the others' reports alone do not pass for everyone's.
             for lost in self.upstreams() {
                 let key = lost.key.filter(|key| sources.iter().all(|it| it.0 != *key));
                 sources.extend(key.map(|key| (key, lost.address)));
@@ -282,7 +281,7 @@ impl Following {
         self.secrets.lock().insert(token, None);
         let outcome = self.converse(self.upstream_at(address), token, &host, places).await;
         self.secrets.lock().remove(&token);
-        self.whereabouts.release(self.upstream_at(address));
+        self.locator.release(self.upstream_at(address));
         if let Err(error) = outcome {
             self.ranking
                 .rank(self.upstream_at(address))
@@ -300,7 +299,7 @@ impl Following {
         host: &impl Host,
         places: Option<Arc<Places>>,
     ) -> io::Result<()> {
-        let call = self.whereabouts.call(&self.directory.endpoint(), upstream).await?;
+        let call = self.locator.call(&self.directory.endpoint(), upstream).await?;
         let reached = call.address;
         let delegation = call.delegation.filter(|_| upstream.key.is_some());
         let watch = async {
@@ -315,13 +314,13 @@ impl Following {
         let has_trouble =
             |at| self.chooser.lock().link(at).is_some_and(|it| it.trouble().is_some());
         let is_useless = |at| at != upstream.address && has_trouble(at);
-        let seek = self.whereabouts.seek_better(|| self.directory.endpoint(), upstream, is_useless);
+        let seek = self.locator.seek_better(|| self.directory.endpoint(), upstream, is_useless);
         let ended = tokio::select! {
             ended = self.keep_place(upstream, call, token, host, places) => ended,
             never = seek, if upstream.key.is_some() => never,
             never = watch, if delegation.is_some() => never,
         };
-        ended.map_err(|error| match reached == self.whereabouts.of(upstream).address {
+        ended.map_err(|error| match reached == self.locator.of(upstream).address {
             true => error,
             false => io::Error::other(format!("it was sought at {reached}, but {error}")),
         })
@@ -330,11 +329,11 @@ impl Following {
     /// Has the connection cut if it is with a delegate that others know to be replaced.
     async fn inquire(&self, upstream: Upstream, delegation: Option<Delegation>, host: &impl Host) {
         let Some((rank, delegation)) = self.ranking.rank(upstream).zip(delegation) else { return };
-        let own = self.whereabouts.of(upstream).address;
+        let own = self.locator.of(upstream).address;
         let others =
             self.upstreams().into_iter().map(|it| it.address).filter(|it| *it != own).collect();
         let inquiry =
-            Inquiry { rank, delegation, others, contacts: self.whereabouts.contacts(upstream) };
+            Inquiry { rank, delegation, others, contacts: self.locator.contacts(upstream) };
         inquiry.run(&self.ranking, &self.directory.endpoint(), host).await;
     }
 
@@ -377,7 +376,7 @@ impl Following {
                 let distance = if feeds_none { Chooser::FAR } else { round_trip };
                 self.chooser.lock().on_referrals(address, distance, referrals);
             }
-            let shun = |_: &_| self.whereabouts.shun(upstream, call.address);
+            let shun = |_: &_| self.locator.shun(upstream, call.address);
             let welcome = welcome_in(told).inspect_err(shun)?;
             if renewals == 0
                 && trust.is_some()
@@ -385,11 +384,11 @@ impl Following {
             {
                 host.take_rules(rules).await;
             }
-            if renewals == 0 && self.whereabouts.settle(upstream, &call) {
+            if renewals == 0 && self.locator.settle(upstream, &call) {
                 let _turn = self.store_turn.lock().await;
-                host.store_moves(self.whereabouts.moves()).await;
+                host.store_moves(self.locator.moves()).await;
             }
-            if self.whereabouts.note_readiness(upstream, welcome.whole_quality()) {
+            if self.locator.note_readiness(upstream, welcome.whole_quality()) {
                 return Err(io::Error::other("it is not ready, or is cut off"));
             }
             let party = Party { identity: call.key, ticket_key: welcome.ticket_key, address: None };
@@ -398,7 +397,7 @@ impl Following {
                 chooser.on_answer(address, welcome.whole_quality(), round_trip, now);
             });
             if renewals.is_multiple_of(TRAILS_ONE_IN) {
-                self.whereabouts.ask_trail(upstream, &mut call).await?;
+                self.locator.ask_trail(upstream, &mut call).await?;
             }
             if trust.as_mut().is_some_and(Trust::needs_inquiry) {
                 self.inquire(upstream, delegation, host).await;

@@ -1,16 +1,16 @@
 //! Both ends of the connection between an observer and its upstream, as tokio tasks.
 
 mod call;
-mod desk;
-mod errands;
 mod following;
+mod locator;
 mod notes;
+mod notifier;
 mod places;
 mod ranking;
+mod revocation;
+mod server;
 mod tickets;
 mod trust;
-mod whereabouts;
-mod witnesses;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -24,10 +24,10 @@ use keelway_relay::Tap;
 use keelway_types::{Rules, SlotTiming};
 
 pub use self::call::ask_chain;
-use self::desk::Desk;
 pub use self::following::{Following, UpstreamReport};
 pub use self::notes::{with_default_timing, without_dropped};
 pub use self::places::{ObserverReport, Places};
+use self::server::UpstreamServer;
 pub use self::tickets::Tickets;
 use crate::{Quality, Upstream};
 
@@ -99,7 +99,7 @@ impl Observing {
 
     /// Follows upstreams and answers observers, for as long as it is polled.
     pub async fn run(self: Arc<Self>, host: impl Host, directory: Arc<Directory>) {
-        let _desk = Desk::open(self.clone(), host.clone(), directory);
+        let _server = UpstreamServer::open(self.clone(), host.clone(), directory);
         let follow = self.following.clone().map(|it| it.run(host.clone(), self.places.clone()));
         let keep_fresh = async {
             loop {

@@ -27,10 +27,10 @@ pub(super) struct Notes {
     pub backed: BTreeMap<PublicKey, RangeInclusiveSet<u64>>,
     /// The slot lengths that each upstream last named while they were in force.
     pub timings: BTreeMap<PublicKey, SlotTiming>,
-    /// Each upstream's newest word on who signs for it.
+    /// Each upstream's newest statement of who signs for it.
     pub appointments: BTreeMap<PublicKey, Appointment>,
     /// Nodes that can tell whether a delegate has been replaced.
-    pub witnesses: Vec<SocketAddr>,
+    pub revocation_sources: Vec<SocketAddr>,
     /// How to find each upstream again, by its name in the setting.
     pub trails: Vec<(Upstream, Trail)>,
 }
@@ -101,11 +101,11 @@ impl Notes {
                 let changes = changes.iter().map(|it| it.parse().ok()).collect::<Option<Vec<_>>>();
                 self.timings.insert(key.parse().ok()?, SlotTiming::new(changes?).ok()?);
             }
-            ["signer", key, word] => {
-                let word = from_hex(word)?;
-                self.appointments.insert(key.parse().ok()?, word);
+            ["signer", key, appointment] => {
+                let appointment = from_hex(appointment)?;
+                self.appointments.insert(key.parse().ok()?, appointment);
             }
-            ["witness", address] => self.witnesses.push(address.parse().ok()?),
+            ["witness", address] => self.revocation_sources.push(address.parse().ok()?),
             ["trail", upstream, trail] => {
                 let trail = from_hex(trail)?;
                 self.trails.push((upstream.parse().ok()?, trail));
@@ -174,13 +174,13 @@ impl fmt::Display for Notes {
             let changes = String::from_iter(timing.changes().iter().map(|it| format!(" {it}")));
             writeln!(out, "lengths {key}{changes}")?;
         }
-        for (key, word) in &self.appointments {
-            writeln!(out, "signer {key} {}", to_hex(word))?;
+        for (key, appointment) in &self.appointments {
+            writeln!(out, "signer {key} {}", to_hex(appointment))?;
         }
         for (upstream, trail) in &self.trails {
             writeln!(out, "trail {upstream} {}", to_hex(trail))?;
         }
-        self.witnesses.iter().try_for_each(|address| writeln!(out, "witness {address}"))
+        self.revocation_sources.iter().try_for_each(|address| writeln!(out, "witness {address}"))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Whose word counts where the upstreams that are named with a key disagree: the earliest's in the setting.
+//! Which one counts where the upstreams that are named with a key disagree: the earliest's in the setting.
 //!
 //! An upstream may correct what it gave itself, or a later one did. So a wrong one can be mended while a
 //! better one is dead, and can never undo what that one gave.
@@ -57,7 +57,7 @@ impl Ranking {
         notes
             .appointments
             .iter()
-            .for_each(|(key, word)| _ = endpoint.note_appointment(*key, word, true));
+            .for_each(|(key, appointment)| _ = endpoint.note_appointment(*key, appointment, true));
         let unheard = |it: &Upstream| Standing {
             is_gone: false,
             awaited_since: Some(Instant::now()),
@@ -229,18 +229,20 @@ impl Ranking {
         slots.into_iter().for_each(|it| notes.back(it, key));
     }
 
-    /// Takes a word of `signer`, which an upstream that is named with its key has now.
+    /// Takes an appointment of `signer`, which an upstream that is named with its key has now.
     pub async fn take_appointment(
         &self,
         (rank, signer): (usize, PublicKey),
-        word: Appointment,
+        appointment: Appointment,
         endpoint: &Endpoint,
         host: &impl Host,
     ) {
         let mut notes = self.notes.lock().await;
-        let Some(has_replaced) = endpoint.note_appointment(signer, &word, false) else { return };
+        let Some(has_replaced) = endpoint.note_appointment(signer, &appointment, false) else {
+            return;
+        };
         let change = |notes: &mut Notes| {
-            notes.appointments.insert(signer, word);
+            notes.appointments.insert(signer, appointment);
             if let Some(key) = self.named[rank].key.filter(|_| has_replaced) {
                 tracing::warn!(upstream = %key, "an upstream's delegate has been replaced");
                 notes.disown(key);

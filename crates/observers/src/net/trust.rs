@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use keelway_backoff::Backoff;
 use keelway_pool::Queue;
 use tokio::time::Instant;
 
@@ -12,10 +13,9 @@ use super::ranking::Ranking;
 use crate::leaders::Piece;
 use crate::message::{Ask, Told, Welcome};
 
-/// The wait before a piece that could not be stored is fetched again. It doubles each time.
-const FIRST_RETRY: Duration = Duration::from_secs(1);
-/// The pieces are also listed again this often, since an upstream offers only those nearest to its tip.
-const LONGEST_RETRY: Duration = Duration::from_secs(60);
+/// The wait before a piece that could not be stored is fetched again.
+/// The pieces are also listed again after the longest, since an upstream offers only those nearest to its tip.
+const RETRY: Backoff = Backoff::from_secs(1, 60);
 
 /// What one connection has taken.
 pub(super) struct Trust<'a> {
@@ -42,7 +42,7 @@ impl<'a> Trust<'a> {
             revision,
             to_fetch,
             lists_at: Instant::now(),
-            retry: FIRST_RETRY,
+            retry: RETRY.first,
             trouble,
         }
     }
@@ -103,7 +103,7 @@ impl<'a> Trust<'a> {
         };
         self.to_fetch = self.ranking.confirm(self.rank, pieces, host).await;
         self.to_fetch.sort_by_key(|piece| !piece.distance_to(tip.unwrap_or(u64::MAX)));
-        (self.trouble, self.lists_at) = (None, Instant::now() + LONGEST_RETRY);
+        (self.trouble, self.lists_at) = (None, Instant::now() + RETRY.longest);
         Ok(())
     }
 
@@ -121,7 +121,7 @@ impl<'a> Trust<'a> {
         {
             self.trouble = Some(format!("for the schedule from slot {first_slot} on, {why}"));
             self.lists_at = Instant::now() + self.retry;
-            self.retry = LONGEST_RETRY.min(2 * self.retry);
+            self.retry = RETRY.after(self.retry);
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ use keelway_signature::PublicKey;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use super::greeter::{Greeter, Speech};
+use super::greeter::{Greeter, GreetingRole};
 use super::pacing::{GreetingWindow, MOST_AT_ONCE};
 use super::record::{Contact, Record};
 
@@ -142,7 +142,7 @@ impl Greeter {
     async fn greet_anywhere(&self, peer: PublicKey, address: SocketAddr) -> Option<Duration> {
         let greet = async |address| {
             let began = Instant::now();
-            self.greet(peer, address, Speech::Call).await.ok().map(|_| began.elapsed())
+            self.greet(peer, address, GreetingRole::Call).await.ok().map(|_| began.elapsed())
         };
         let elsewhere = async {
             let hint = self.directory.state().hint(&peer)?;

@@ -9,6 +9,7 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelway_backoff::Backoff;
 use keelway_signature::PublicKey;
 use tokio::time::Instant;
 
@@ -19,8 +20,7 @@ use crate::list::{Peer, PeerList};
 use crate::{Lapse, Zone};
 
 /// The wait before an address that has not proved its key is asked again. It doubles each time.
-const FIRST_WAIT: Duration = Duration::from_secs(2);
-const LONGEST_WAIT: Duration = Duration::from_secs(120);
+const RETRY: Backoff = Backoff::from_secs(2, 120);
 /// Exchanges take a record to all members in this time.
 const SPREAD_TIME: Duration = Duration::from_secs(30);
 
@@ -149,8 +149,8 @@ impl State {
 
     /// Where to call a member. Any address will do for that, since the handshake proves the key.
     pub fn reach(&self, member: &PublicKey) -> Option<SocketAddr> {
-        let detour = (*member == self.member).then(|| self.detour_address()).flatten();
-        detour.or_else(|| self.named_address(member))
+        let fallback = (*member == self.member).then(|| self.fallback_address()).flatten();
+        fallback.or_else(|| self.named_address(member))
     }
 
     /// The member's location, or else the address in its record.
@@ -185,7 +185,7 @@ impl State {
 
     /// Checks the record that a node with the key `from` gives as its own. It may be older than the
     /// book's, since another node may have that key too.
-    pub fn check_own_word(&self, from: PublicKey, bytes: &[u8]) -> Result<Record, RecordError> {
+    pub fn check_own_record(&self, from: PublicKey, bytes: &[u8]) -> Result<Record, RecordError> {
         match self.book.records.get(&from).filter(|known| known.bytes() == bytes) {
             Some(known) => Ok(known.clone()),
             None => match UncheckedRecord::parse(bytes)? {
@@ -197,7 +197,7 @@ impl State {
 
     /// Keeps such a record, unless it comes from another node than the one that is followed. So a
     /// second node with a member's key changes nothing, and its record does not spread.
-    pub fn file_own_word(&mut self, record: &Record) {
+    pub fn file_own_record(&mut self, record: &Record) {
         let is_located =
             self.location(&record.identity).is_some_and(|at| at.address != Peer::UNKNOWN);
         let is_first = !is_located && !self.book.records.contains_key(&record.identity);
@@ -211,11 +211,11 @@ impl State {
         let is_early = record
             .delegation()
             .is_some_and(|it| matches!(delegates.check(it), Err(Lapse::Early(_))));
-        // Between two keys only the member's own word counts, since a thief may sign any time.
-        let word = |it: &UncheckedRecord| (it.authorized_at(), it.signatory().key());
+        // Between two keys only the member's own statement counts, since a thief may sign any time.
+        let authority = |it: &UncheckedRecord| (it.authorized_at(), it.signatory().key());
         let replaces = |known: &Record| match known.signatory().key() == record.signatory().key() {
             true => record.is_newer_than(known),
-            false => !is_early && word(record) > word(known),
+            false => !is_early && authority(record) > authority(known),
         };
         let known = self.book.records.get(&record.identity);
         if !self.may_be_member(&record.identity) {
@@ -269,7 +269,7 @@ impl State {
             let Some(address) = self.book.address(member) else { return false };
             if *at <= now && self.is_news(*member, address) {
                 due.push((*member, address, !wait.is_zero()));
-                *wait = (2 * *wait).clamp(FIRST_WAIT, LONGEST_WAIT);
+                *wait = RETRY.after(*wait);
                 *at = now + *wait;
             }
             now < *at && self.is_news(*member, address)

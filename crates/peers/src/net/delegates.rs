@@ -16,18 +16,18 @@ use super::tls::Tie;
 use super::{Directory, Endpoint, Record, RecordError, UncheckedRecord};
 use crate::delegation::{Delegation, Lapse, Signatory};
 
-/// A member's newest word on who signs for it.
+/// A member's newest statement of who signs for it.
 struct Newest {
     issued: u64,
     key: PublicKey,
     delegation: Option<Box<Delegation>>,
-    /// Proves that word to a delegate that it has replaced.
+    /// Proves that statement to a delegate that it has replaced.
     record: Option<Record>,
     /// What an observer may have in place of the record.
     presence: Option<Box<Presence>>,
 }
 
-/// A member's signed word on who signs for it, as an observer gets it. Observers have no records.
+/// A member's signed statement of who signs for it, as an observer gets it. Observers have no records.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Appointment {
     /// That delegate does.
@@ -39,7 +39,7 @@ pub enum Appointment {
 }
 
 impl Appointment {
-    /// The same word as anyone may hear it. `None` for an older release's record.
+    /// The same appointment as anyone may hear it. `None` for an older release's record.
     pub fn without_address(self) -> Option<Self> {
         let Self::Itself(record) = &self else { return Some(self) };
         Some(Self::Present(UncheckedRecord::parse(record).ok()?.presence()?.into()))
@@ -135,7 +135,7 @@ impl Endpoint {
         self.delegates.lock().check(delegation)
     }
 
-    /// The word that has replaced this delegation, if this node knows of one.
+    /// The appointment that has replaced this delegation, if this node knows of one.
     pub fn replacement_of(&self, delegation: &Delegation) -> Option<Appointment> {
         let delegates = self.delegates.lock();
         let Newest { delegation, record, presence, .. } = delegates.replacement(delegation)?;
@@ -144,15 +144,15 @@ impl Endpoint {
         delegation.clone().map(Appointment::Delegate).or_else(itself).or_else(present)
     }
 
-    /// Takes a word of an observer's `upstream`, and cuts off a delegate that it replaces. `None` if it is
+    /// Takes an appointment by an observer's `upstream`, and cuts off a delegate that it replaces. `None` if it is
     /// forged or no news, and else whether it replaced one. Unless it `was_in_force`, its slots must have begun.
     pub fn note_appointment(
         &self,
         upstream: PublicKey,
-        word: &Appointment,
+        appointment: &Appointment,
         was_in_force: bool,
     ) -> Option<bool> {
-        let (by, signed_at, record) = match word {
+        let (by, signed_at, record) = match appointment {
             Appointment::Delegate(it) => {
                 let by = Signatory { identity: it.identity, delegation: Some(**it) };
                 self.is_sound(it).then_some((by, 0, None))?
@@ -175,7 +175,7 @@ impl Endpoint {
         let has_replaced = delegates.note_begun(by, signed_at, record.as_ref());
         delegates.cut_lapsed_links();
         (newest(&delegates) != before).then_some(())?;
-        if let Appointment::Present(it) = word {
+        if let Appointment::Present(it) = appointment {
             delegates.newest.get_mut(&upstream)?.presence = Some(it.clone());
         }
         Some(has_replaced)

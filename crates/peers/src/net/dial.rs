@@ -39,6 +39,11 @@ pub async fn connect(source: Option<IpAddr>, address: SocketAddr) -> io::Result<
     }
 }
 
+/// Whether a call has met a closed port or another key, which shows that the peer does not run there.
+pub fn shows_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::ConnectionRefused | io::ErrorKind::NotFound)
+}
+
 fn queue_icmp_errors(socket: &impl AsFd, address: SocketAddr, is_on: bool) -> io::Result<()> {
     Ok(match address {
         SocketAddr::V4(_) => setsockopt(socket, sockopt::Ipv4RecvErr, &is_on),

@@ -39,7 +39,7 @@ const JOINING_ROUND: Duration = Duration::from_millis(250);
 /// About this many members call an entrypoint in each round, however large the cluster is.
 const ENTRYPOINT_CALLERS: usize = 8;
 /// A node that no entrypoint lets in may have lost its disk. It waits this long for its members to call,
-/// before it takes their word or takes itself for the first.
+/// before it believes them or takes itself for the first.
 const CALLERS_WAIT: Duration = Duration::from_secs(3);
 /// In each round a member calls those that follow it in the order of keys, until one has joined or it has
 /// called this many.
@@ -192,7 +192,7 @@ impl Greeter {
         self.directory.move_page(peer, page.len(), sender.send_frame(page)).await
     }
 
-    /// `None` if the delegation holds. A delegate takes no peer's word that it was replaced, so it gets the proof.
+    /// `None` if the delegation holds. A delegate believes no peer that says it was replaced, so it gets the proof.
     pub(super) fn refuse_delegate(&self, delegation: &Delegation, from: IpAddr) -> Option<Page> {
         let state = self.directory.state();
         let delegates = state.membership.endpoint.delegates.lock();
@@ -213,7 +213,7 @@ impl Greeter {
             // itself alone.
             let own = self.directory.own_record().filter(|_| self.directory.is_joined());
             self.directory.update_later(|state| {
-                own.inspect(|own| state.file_own_word(own));
+                own.inspect(|own| state.file_own_record(own));
                 state.book.page_for(query)
             })
         });
@@ -239,7 +239,7 @@ impl Greeter {
         if let Some(ticket_key) = query.spares_ticket_key {
             self.directory.update(|state| state.note_spares_ticket_key(peer, ticket_key));
         }
-        match query.record.as_ref().map(|it| self.take_own_word(peer, it)) {
+        match query.record.as_ref().map(|it| self.take_own_record(peer, it)) {
             Some(Err(RecordError::Forged)) => Err(Denial::Forged),
             Some(Err(_)) => Err(Denial::Malformed),
             Some(Ok(record)) => {

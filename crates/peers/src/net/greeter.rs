@@ -36,7 +36,7 @@ const CHECKS_AT_ONCE: usize = 128;
 
 /// Which end of a greeting this node is, and why.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Speech {
+pub(super) enum GreetingRole {
     /// It calls an address that the list or the peer itself has named.
     Call,
     /// A call in which it asks for the peer's vote, or for the proof of a rival under this nonce.
@@ -57,12 +57,12 @@ pub(super) enum Speech {
 
 /// What a running node that is no spare has just said of itself.
 #[derive(Clone, Copy)]
-pub(super) struct Witness {
+pub(super) struct SelfReport {
     rank: Rank,
     named: SocketAddr,
 }
 
-impl Witness {
+impl SelfReport {
     pub fn of_greeting(answer: &Greeting, called: SocketAddr) -> Self {
         Self { rank: answer.rank(), named: answer.address(called.ip()) }
     }
@@ -136,7 +136,9 @@ impl Greeter {
         if !self.directory.state().is_news(member, address) {
             return true;
         }
-        let Some(reply) = self.answers(member, address, Speech::Probe).await else { return false };
+        let Some(reply) = self.answers(member, address, GreetingRole::Probe).await else {
+            return false;
+        };
         let claimed = Location { address, takeover: reply.role.takeover() };
         reply.address(address.ip()) == address
             && self.follow_if_proved(member, claimed, None, async { Some(reply) }).await
@@ -144,7 +146,7 @@ impl Greeter {
 
     /// Calls `peer` at an address that it has named, and returns whether it is now known there.
     async fn check_claim(&self, peer: PublicKey, claimed: Location, nonce: Option<u64>) -> bool {
-        let proof = self.answers(peer, claimed.address, Speech::Call);
+        let proof = self.answers(peer, claimed.address, GreetingRole::Call);
         self.follow_if_proved(peer, claimed, nonce, proof).await
     }
 
@@ -160,16 +162,18 @@ impl Greeter {
         let is_contested = claimed.takeover <= known.takeover;
         let challenge = async {
             is_contested.then_some(())?;
-            let reply = self.answers(peer, known.address, Speech::Challenge(nonce)).await?;
+            let reply = self.answers(peer, known.address, GreetingRole::Challenge(nonce)).await?;
             let proof = nonce.zip(reply.credentials.as_ref().and_then(|it| it.proof));
             self.proofs.lock().extend(proof.map(|proof| (peer, proof)));
             Some(reply)
         };
         let (Some(claimant), incumbent) = tokio::join!(proof, challenge) else { return false };
-        let claimant =
-            Witness { named: claimed.address, ..Witness::of_greeting(&claimant, claimed.address) };
-        let witnesses = (claimant, incumbent.map(|it| Witness::of_greeting(&it, known.address)));
-        let weigh = |state: &mut _| self.weigh_move(state, (peer, known), witnesses, is_contested);
+        let claimant = SelfReport {
+            named: claimed.address,
+            ..SelfReport::of_greeting(&claimant, claimed.address)
+        };
+        let reports = (claimant, incumbent.map(|it| SelfReport::of_greeting(&it, known.address)));
+        let weigh = |state: &mut _| self.weigh_move(state, (peer, known), reports, is_contested);
         // Thousands may be joining, and each placement takes milliseconds.
         let can_wait = known.address == crate::Peer::UNKNOWN && self.directory.state().is_large();
         if can_wait { self.directory.update_later(weigh) } else { self.directory.update(weigh) }
@@ -181,10 +185,10 @@ impl Greeter {
         &self,
         state: &mut State,
         (peer, known): (PublicKey, Location),
-        (claimant, incumbent): (Witness, Option<Witness>),
+        (claimant, incumbent): (SelfReport, Option<SelfReport>),
         is_contested: bool,
     ) -> bool {
-        let Witness { rank, named: address } = claimant;
+        let SelfReport { rank, named: address } = claimant;
         let has_left =
             incumbent.map_or(is_contested, |it| match it.rank.instance == rank.instance {
                 // One node answers at both. If it names the new address at the old, that only passes calls on.
@@ -205,31 +209,37 @@ impl Greeter {
         &self,
         member: PublicKey,
         address: SocketAddr,
-        speech: Speech,
+        greeting_role: GreetingRole,
     ) -> Option<Greeting> {
-        self.greet(member, address, speech).await.ok().filter(|reply| reply.role != Role::Spare)
+        self.greet(member, address, greeting_role)
+            .await
+            .ok()
+            .filter(|reply| reply.role != Role::Spare)
     }
 
     pub(super) async fn greet(
         &self,
         peer: PublicKey,
         address: SocketAddr,
-        speech: Speech,
+        greeting_role: GreetingRole,
     ) -> io::Result<Greeting> {
-        let patience = match speech {
-            Speech::Challenge(_) | Speech::Glance | Speech::Peek => Patience::Brief,
+        let patience = match greeting_role {
+            GreetingRole::Challenge(_) | GreetingRole::Glance | GreetingRole::Peek => {
+                Patience::Brief
+            }
             _ => Patience::Full,
         };
         let used = OnceLock::new();
-        let speak =
-            |ends| self.greeting(peer, *used.get_or_init(|| ends), speech, peer, (self.tip)());
+        let speak = |ends| {
+            self.greeting(peer, *used.get_or_init(|| ends), greeting_role, peer, (self.tip)())
+        };
         let reply = self.wire.exchange(Holder { key: peer, address }, patience, &speak).await?;
         if let Some(ends) = used.get().filter(|_| self.directory.address.ip().is_unspecified()) {
             self.directory.update_later(|state| state.note_source(ends.local, reply.sees_you_at));
         }
         self.note(peer, address, &reply);
         let last_move = reply.last_move_of(&self.directory.state().member);
-        self.note_report(peer, last_move, matches!(speech, Speech::Canvass(_)));
+        self.note_report(peer, last_move, matches!(greeting_role, GreetingRole::Canvass(_)));
         Ok(reply)
     }
 
@@ -242,7 +252,7 @@ impl Greeter {
     ) {
         let now = (self.directory.clock)();
         self.directory.update(|state| {
-            // A new node inherits on one peer's word, so until it is settled only those drawn count.
+            // A new node inherits on one peer's report, so until it is settled only those drawn count.
             let is_peer = peer != state.member && state.location(&peer).is_some();
             if is_peer
                 && (is_vote || state.tenure.since > BY_A_MINORITY)
@@ -279,7 +289,7 @@ impl Greeter {
             if call.role != Role::Spare || !self.is_spare_of_moved(peer, member).await {
                 return Err(io::ErrorKind::PermissionDenied.into());
             }
-            let answer = self.greeting(peer, ends, Speech::Answer(None), member, call.slot);
+            let answer = self.greeting(peer, ends, GreetingRole::Answer(None), member, call.slot);
             return Ok(Greeting { moves: Vec::new(), credentials: None, ..answer });
         }
         let address = call.address(ends.remote);
@@ -290,7 +300,7 @@ impl Greeter {
             self.take_claim(peer, address, &call, ends);
         }
         let asked = call.postscript.and_then(|it| it.spares.first().copied()).map(PublicKey);
-        let mut answer = self.greeting(peer, ends, Speech::Answer(asked), member, call.slot);
+        let mut answer = self.greeting(peer, ends, GreetingRole::Answer(asked), member, call.slot);
         let proof = call.credentials.and_then(|it| self.proof_for(peer, &it, &answer));
         answer.credentials.iter_mut().for_each(|it| it.proof = proof);
         Ok(answer)
@@ -320,7 +330,7 @@ impl Greeter {
         };
         let is_due = || self.inquiries.lock().admit(key, primary, Instant::now());
         let Some(address) = moved_to.filter(|_| is_due()) else { return false };
-        let reply = self.answers(primary, address, Speech::Inquiry(key)).await;
+        let reply = self.answers(primary, address, GreetingRole::Inquiry(key)).await;
         reply.and_then(|it| it.postscript).is_some_and(|it| it.spares.is_empty())
     }
 
@@ -381,7 +391,7 @@ impl Greeter {
         {
             let (this, instance) = (self.clone(), call.instance);
             tokio::spawn(async move {
-                let reply = this.greet(key, address, Speech::Probe).await;
+                let reply = this.greet(key, address, GreetingRole::Probe).await;
                 if reply.is_ok_and(|it| it.instance == instance) {
                     this.directory.update(|state| state.renew_lease(follower));
                     this.claims.lock().note_move(&key);
@@ -430,13 +440,13 @@ impl Greeter {
         &self,
         peer: PublicKey,
         ends: Ends,
-        speech: Speech,
+        greeting_role: GreetingRole,
         member: PublicKey,
         slot: u64,
     ) -> Greeting {
         let state = &mut *self.directory.state();
         let mut moves = Vec::new();
-        if matches!(speech, Speech::Answer(_)) {
+        if matches!(greeting_role, GreetingRole::Answer(_)) {
             let own = state.move_to_report(&member);
             let State { moves: known, rng, .. } = state;
             let others =
@@ -450,20 +460,23 @@ impl Greeter {
                 moves.push(HAS_LIST);
             }
         }
-        let is_probe = matches!(speech, Speech::Probe | Speech::Glance | Speech::Peek);
-        let is_call = !is_probe && !matches!(speech, Speech::Answer(_));
+        let is_probe = matches!(
+            greeting_role,
+            GreetingRole::Probe | GreetingRole::Glance | GreetingRole::Peek
+        );
+        let is_call = !is_probe && !matches!(greeting_role, GreetingRole::Answer(_));
         let inside = state.inside_address(ends).filter(|_| peer == state.member);
         let named_ip = inside.map(|at| at.ip()).or(state.membership.advertised_ip);
         let postscript = Some(Postscript {
             // A source can be trusted only if this node knows who took its call.
             ip: named_ip.or((!is_call).then_some(ends.local)),
             is_probe,
-            spares: match speech {
-                Speech::Inquiry(key) => vec![key.0],
+            spares: match greeting_role {
+                GreetingRole::Inquiry(key) => vec![key.0],
                 _ if state.has_spare(&peer) => {
                     state.spares().take(MOST_SPARES_TOLD).map(|key| key.0).collect()
                 }
-                Speech::Answer(Some(key)) if !state.has_spare(&key) => vec![key.0],
+                GreetingRole::Answer(Some(key)) if !state.has_spare(&key) => vec![key.0],
                 _ => Vec::new(),
             },
         });
@@ -472,8 +485,16 @@ impl Greeter {
             since: rank.since,
             stands_in_for: rank.stands_in_for,
             had_votes: state.tenure.had_votes || state.tenure.has_told_all,
-            nonce: if let Speech::Canvass(nonce) = speech { Some(nonce) } else { None },
-            rivals_nonce: if let Speech::Challenge(nonce) = speech { nonce } else { None },
+            nonce: if let GreetingRole::Canvass(nonce) = greeting_role {
+                Some(nonce)
+            } else {
+                None
+            },
+            rivals_nonce: if let GreetingRole::Challenge(nonce) = greeting_role {
+                nonce
+            } else {
+                None
+            },
             proof: None,
             spare_prefixes: state.spares().take(MOST_SPARES_TOLD).map(prefix).collect(),
         });
@@ -481,7 +502,7 @@ impl Greeter {
             instance: rank.instance,
             role: match state.role {
                 Role::Spare => Role::Spare,
-                _ if speech == Speech::Peek => Role::Spare,
+                _ if greeting_role == GreetingRole::Peek => Role::Spare,
                 _ => Role::Member { takeover: rank.takeover },
             },
             member: state.member.0,

@@ -14,7 +14,7 @@ use super::{Connection, Directory, Membership, Role};
 use crate::{Peer, PeerList, Upload};
 
 /// Takes the connections of [`Protocol::Upstream`](super::Protocol::Upstream).
-pub trait ObserverDesk: Send + Sync {
+pub trait ObserverServer: Send + Sync {
     /// Ends once the caller has been given a place or refused.
     fn welcome(self: Arc<Self>, connection: Connection) -> BoxFuture<'static, io::Result<()>>;
 }
@@ -25,11 +25,11 @@ pub(super) struct Outsiders {
     pub upstreams: Option<Arc<PeerList>>,
     /// Each of those by its name in that list.
     pub holders: BTreeMap<PublicKey, Holder>,
-    /// The upstreams through which word from the members comes soonest.
+    /// The upstreams through which news of the members comes soonest.
     nearest: Vec<SocketAddr>,
     observers: BTreeSet<PublicKey>,
     is_orphaned: bool,
-    desk: Option<Weak<dyn ObserverDesk>>,
+    server: Option<Weak<dyn ObserverServer>>,
 }
 
 impl Directory {
@@ -140,13 +140,13 @@ impl Directory {
         )
     }
 
-    /// Without a desk, observers are hung up on.
-    pub fn set_observer_desk(&self, desk: Weak<dyn ObserverDesk>) {
-        self.state().outsiders.desk = Some(desk);
+    /// Without a server, observers are hung up on.
+    pub fn set_observer_server(&self, server: Weak<dyn ObserverServer>) {
+        self.state().outsiders.server = Some(server);
     }
 
     pub(super) async fn welcome_observer(&self, connection: Connection) -> io::Result<()> {
-        let desk = self.state().outsiders.desk.as_ref().and_then(Weak::upgrade);
-        desk.ok_or(io::ErrorKind::Unsupported)?.welcome(connection).await
+        let server = self.state().outsiders.server.as_ref().and_then(Weak::upgrade);
+        server.ok_or(io::ErrorKind::Unsupported)?.welcome(connection).await
     }
 }

@@ -24,7 +24,7 @@ impl Directory {
 }
 
 impl State {
-    /// Takes the word of a caller that has proved the key `spare`.
+    /// Takes the statement of a caller that has proved the key `spare`.
     pub(super) fn note_spares_ticket_key(&mut self, spare: PublicKey, ticket_key: TicketKey) {
         let mut known = self.book.spares_ticket_keys.clone();
         known.insert(spare, ticket_key);

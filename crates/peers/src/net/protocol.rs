@@ -33,7 +33,7 @@ pub enum Protocol {
     Transfer,
     /// A [`Query`](super::Query) for records, and its [`Page`](super::Page).
     Records,
-    /// An observer's place at its upstream, for the [`ObserverDesk`](super::ObserverDesk).
+    /// An observer's place at its upstream, for the [`ObserverServer`](super::ObserverServer).
     Upstream,
 }
 

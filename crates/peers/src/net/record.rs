@@ -1,4 +1,4 @@
-//! A record is a member's signed word on where it is. Anyone may pass it on, and nobody can change it.
+//! A record is a member's signed statement of where it is. Anyone may pass it on, and nobody can change it.
 //!
 //! Its bytes are the signature and then the fields. A later release may add fields at the end: this one
 //! does not read them, but checks the signature over them and passes them on. The first such field is a
@@ -22,7 +22,7 @@ const DELEGATED: u8 = 1;
 const PRESENT: u8 = 2;
 const PRESENCE_PREFIX: &[u8] = b"keelway member without a delegate 1";
 
-/// A member's word that a node has its own key, which ends its earlier delegations. Its record says the same,
+/// A member's statement that a node has its own key, which ends its earlier delegations. Its record says the same,
 /// but has an address, which not everyone may learn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Presence {

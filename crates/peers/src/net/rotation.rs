@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use keelway_signature::PublicKey;
 
 use super::directory::{Membership, Role};
-use super::greeter::{Greeter, Speech};
+use super::greeter::{Greeter, GreetingRole};
 use super::state::State;
 use crate::list::Peer;
 
@@ -78,19 +78,21 @@ impl Greeter {
     /// waits until that answers, since it may itself be the node that is yet to get the new key.
     pub(super) async fn leave_retired_key(&self) {
         let slot = (self.tip)();
-        let (primary, was_spare, speech, places) = {
+        let (primary, was_spare, greeting_role, places) = {
             let state = self.directory.state();
             let primary = state.membership.successor(slot);
             let Some(primary) = primary.filter(|it| *it != state.member) else { return };
             let places = Vec::from_iter(state.places(&primary).chain(state.places(&state.member)));
-            let (was_spare, speech) = match state.role {
-                Role::Spare => (true, Speech::Peek),
-                Role::Joining => (state.membership.last_seen.contains_key(&primary), Speech::Peek),
-                Role::Member { .. } => (false, Speech::Glance),
+            let (was_spare, greeting_role) = match state.role {
+                Role::Spare => (true, GreetingRole::Peek),
+                Role::Joining => {
+                    (state.membership.last_seen.contains_key(&primary), GreetingRole::Peek)
+                }
+                Role::Member { .. } => (false, GreetingRole::Glance),
             };
-            (primary, was_spare, speech, places)
+            (primary, was_spare, greeting_role, places)
         };
-        let calls = places.into_iter().map(|at| self.answers(primary, at, speech));
+        let calls = places.into_iter().map(|at| self.answers(primary, at, greeting_role));
         if was_spare || join_all(calls).await.iter().any(Option::is_some) {
             self.directory.retire_key(slot);
         }

@@ -1,7 +1,7 @@
 //! Settles this node's own role: it is the member while its peers look for the member here.
 //!
 //! A member asks one peer every few seconds. A node that is joining, or whose peer looks elsewhere,
-//! asks several, because one may lie. Their word can make a node the member or keep it joining, but
+//! asks several, because one may lie. Their votes can make a node the member or keep it joining, but
 //! never makes it a spare, since only `set-identity` or a restart ends that role. For that, a running
 //! node of higher [`Rank`](super::Rank) must prove the key, directly or through a peer.
 
@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::directory::Role;
-use super::greeter::{Greeter, Speech};
+use super::greeter::{Greeter, GreetingRole};
 use super::greeting::{Greeting, Move};
 use super::rank::BY_A_MINORITY;
 use super::state::{Location, State};
@@ -67,7 +67,7 @@ struct Tally {
 }
 
 impl Tally {
-    /// A vote against is only a peer's word, so a tie is a win: the peer may be a liar.
+    /// A vote against is only a peer's claim, so a tie is a win: the peer may be a liar.
     fn is_won(&self, was_member: bool) -> bool {
         let here = self.votes_here();
         here > 0 && (was_member || here >= self.against)
@@ -120,21 +120,9 @@ impl Greeter {
             self.recall_moves(),
             self.look_back(),
             self.doubt_delegate(),
-            self.keep_detour(),
+            self.keep_fallback(),
             records
         );
-    }
-
-    /// Tries each member where an earlier run knew it. In a large cluster, reports take minutes to do that.
-    async fn recall_moves(&self) {
-        let known = {
-            let state = self.directory.state();
-            let peers = state.peers().filter(|_| state.role != Role::Spare);
-            Vec::from_iter(peers.filter_map(|it| Some((it.identity, state.hint(&it.identity)?))))
-        };
-        for some in known.chunks(super::pacing::MOST_AT_ONCE) {
-            join_all(some.iter().map(|&(member, at)| self.follow_report(member, at))).await;
-        }
     }
 
     /// The node that was the member before may not know of this one, and may reach no peer.
@@ -153,11 +141,11 @@ impl Greeter {
             });
             left.extend(&doubtful);
             let is_own = async |&at| {
-                let reply = self.greet(me, at, Speech::Call).await.ok()?;
+                let reply = self.greet(me, at, GreetingRole::Call).await.ok()?;
                 // A spare with this key may follow a third node that has it.
                 let is_third = |it: &_| reply.role == Role::Spare && ![at, here].contains(it);
                 if let Some(third) = reply.knows_you_at.filter(is_third) {
-                    _ = self.greet(me, third, Speech::Probe).await;
+                    _ = self.greet(me, third, GreetingRole::Probe).await;
                 }
                 (reply.instance == instance && reply.address(at.ip()) == at).then_some(at)
             };
@@ -186,7 +174,7 @@ impl Greeter {
     async fn round(self: &Arc<Self>) {
         self.leave_retired_key().await;
         if let Some((member, address)) = self.directory.following() {
-            let reply = self.answers(member, address, Speech::Call).await;
+            let reply = self.answers(member, address, GreetingRole::Call).await;
             self.directory.state().note_members_answer(reply.is_some());
             match reply {
                 Some(reply) => {
@@ -243,7 +231,7 @@ impl Greeter {
         guides.extend(self.directory.state().listed_address(&member).map(|at| (member, at)));
         guides.extend(self.directory.state().other_keys());
         let ask = async |(guide, address)| {
-            let reply = self.greet(guide, address, Speech::Call).await.ok()?;
+            let reply = self.greet(guide, address, GreetingRole::Call).await.ok()?;
             let reported = reply.knows_you_at?;
             let may_be_replaced = {
                 let state = self.directory.state();
@@ -394,7 +382,8 @@ impl Greeter {
         }
         if role == Role::Joining {
             // Peers give a silent member little time, but a move can be undone, and an election can't.
-            join_all(tally.left().into_keys().map(|at| self.greet(me, at, Speech::Probe))).await;
+            join_all(tally.left().into_keys().map(|at| self.greet(me, at, GreetingRole::Probe)))
+                .await;
         }
         let now = (self.directory.clock)();
         self.directory.update(|state| {
@@ -433,7 +422,7 @@ impl Greeter {
         let mut takeover = 0;
         for ask in 0..ASKS {
             let at = self.directory.state().reach(&peer)?;
-            let reply = self.greet(peer, at, Speech::Canvass(nonce)).await.ok();
+            let reply = self.greet(peer, at, GreetingRole::Canvass(nonce)).await.ok();
             if ask == 0 && reply.as_ref().is_none_or(|it| it.role == Role::Spare) {
                 let this = self.clone();
                 tokio::spawn(async move { this.try_former_addresses(peer).await });
@@ -473,7 +462,7 @@ impl Greeter {
                 self.directory.book_changed.notify_one();
             }
             if (left.is_none() || is_source)
-                && let Some(it) = self.answers(me, address, Speech::Glance).await
+                && let Some(it) = self.answers(me, address, GreetingRole::Glance).await
             {
                 // On a machine with several addresses, the node that answers there may be this one.
                 // If it names another address, the connection was passed on, and the peer will leave.

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::claims::Claims;
 use super::directory::Role;
-use super::greeter::{Greeter, Speech, Witness};
+use super::greeter::{Greeter, GreetingRole, SelfReport};
 use super::note::Note;
 use super::pacing::LEAST_AT_ONCE;
 use super::rank::Rank;
@@ -159,7 +159,7 @@ impl Greeter {
         claimant: Option<Rank>,
     ) -> bool {
         let _cleanup = Cleanup(self, |visits| _ = visits.checking.remove(&(peer, address)));
-        let challenge = async |takeover, answer: Option<Witness>| {
+        let challenge = async |takeover, answer: Option<SelfReport>| {
             let known = self.directory.state().location(&peer)?;
             let is_contested = takeover <= known.takeover;
             let incumbent = match answer {
@@ -180,7 +180,7 @@ impl Greeter {
             if let Some(rank) = record.as_ref().map(|it| it.rank)
                 && claimant.is_none_or(|it| it.instance != rank.instance)
             {
-                again = challenge(rank.takeover, record.as_ref().map(Witness::of_record)).await;
+                again = challenge(rank.takeover, record.as_ref().map(SelfReport::of_record)).await;
             }
             Some((record, again))
         };
@@ -192,11 +192,11 @@ impl Greeter {
         }
         let Some((record, again)) = proof else { return false };
         if let Some((record, (known, is_contested, incumbent))) = record.zip(again.or(first)) {
-            let witnesses = (Witness::of_record(&record), incumbent);
+            let reports = (SelfReport::of_record(&record), incumbent);
             self.visits.lock().has_move |= known.address != crate::Peer::UNKNOWN;
             self.directory.update_later(|state| {
-                self.weigh_move(state, (peer, known), witnesses, is_contested);
-                state.file_own_word(&record);
+                self.weigh_move(state, (peer, known), reports, is_contested);
+                state.file_own_record(&record);
             });
         }
         true
@@ -204,18 +204,22 @@ impl Greeter {
 
     /// What the node at a member's known address says. Notes can be lost, so
     /// only a greeting that fails too shows that the member has left.
-    async fn hear_incumbent(&self, member: PublicKey, known: Location) -> Option<Witness> {
+    async fn hear_incumbent(&self, member: PublicKey, known: Location) -> Option<SelfReport> {
         let address = Some(known.address).filter(|at| *at != crate::Peer::UNKNOWN)?;
         let by_note = async { self.ask(member, address, Duration::ZERO).await.flatten() };
         let by_greeting = async {
             sleep(TRY_GAP).await;
-            let speech = Speech::Challenge(None);
-            tokio::join!(self.answers(member, address, speech), sleep(CONNECT_TIME - TRY_GAP)).0
+            let greeting_role = GreetingRole::Challenge(None);
+            tokio::join!(
+                self.answers(member, address, greeting_role),
+                sleep(CONNECT_TIME - TRY_GAP)
+            )
+            .0
         };
         tokio::select! {
             biased;
-            Some(record) = by_note => Some(Witness::of_record(&record)),
-            reply = by_greeting => reply.map(|it| Witness::of_greeting(&it, address)),
+            Some(record) = by_note => Some(SelfReport::of_record(&record)),
+            reply = by_greeting => reply.map(|it| SelfReport::of_greeting(&it, address)),
         }
     }
 
@@ -264,7 +268,7 @@ impl Greeter {
 
     fn take_note(self: &Arc<Self>, peer: PublicKey, note: Note) {
         let waiter = note.is_answer.then(|| self.visits.lock().questions.remove(&note.nonce));
-        let record = match note.record.map(|it| self.take_own_word(peer, &it)).transpose() {
+        let record = match note.record.map(|it| self.take_own_record(peer, &it)).transpose() {
             Ok(record) => record,
             Err(refusal) => return tracing::debug!(%peer, %refusal, "refused a note"),
         };
@@ -281,16 +285,16 @@ impl Greeter {
     }
 
     /// Checks the record that `peer` gives as its own, and keeps it if it is the followed node's.
-    pub(super) fn take_own_word(
+    pub(super) fn take_own_record(
         &self,
         peer: PublicKey,
         bytes: &[u8],
     ) -> Result<Record, super::RecordError> {
         self.directory.update_later(|state| {
-            let record = state.check_own_word(peer, bytes)?;
+            let record = state.check_own_record(peer, bytes)?;
             state.note_signatory(record.signatory(), record.issued, Some(&record));
             if peer != state.identity() {
-                state.file_own_word(&record);
+                state.file_own_record(&record);
                 state.note_takeover(peer, record.contact.address, record.rank.takeover);
             }
             Ok(record)

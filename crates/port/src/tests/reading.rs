@@ -176,7 +176,8 @@ fn a_held_packet_stays_as_it_is_and_holds_up_no_other() {
 #[test]
 fn once_held_packets_stop_the_reading_of_sockets_all_of_them_are_needed() {
     let Some(mut rig) = Rig::on("127.0.0.1:0", lone(1), true) else { return };
-    if rig.port.sockets.len() > 1 {
+    // The buffer's size follows `net.core.rmem_max`, even for root.
+    if rig.port.sockets.len() > 1 || rig.port.buffer_bytes < 16 << 20 {
         return skip("this process may not have large socket buffers");
     }
     while rig.port.filter_status().overflows < 10_000 {

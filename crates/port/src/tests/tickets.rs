@@ -160,8 +160,9 @@ fn repeats_and_junk_suspend_a_ticket_but_copies_from_many_and_second_tries_do_no
         for set in (2..60).map(fragments) {
             send(1, &repeated);
             send(2, &too_long);
-            let testimony = |_| keelway_relay::Testimony::summons(rand::random(), 0).seal(&[0; 16]);
-            (0..3).for_each(|_| send(4, &Vec::from_iter((0..64).map(testimony))));
+            let report =
+                |_| keelway_relay::MonitorMessage::request(rand::random(), 0).seal(&[0; 16]);
+            (0..3).for_each(|_| send(4, &Vec::from_iter((0..64).map(report))));
             (3..=20).chain([3]).for_each(|member| send(member, &set));
         }
         rig.pass(1);

@@ -188,7 +188,7 @@ impl<H: Host> Service<H> {
         if fetch.plan.scope != Scope::Everyone {
             return self.inquire(&self.links, &fetch, None).await;
         }
-        // A search in vain keeps its turn for seconds, so a block that is easy to find does not wait for one.
+        // A search that fails keeps its turn for seconds, so a block that is easy to find does not wait for one.
         let without_turn = async {
             match self.fetch_from_first_peers(&fetch).await {
                 None if self.parts.directory.is_downstream() => self.try_upstreams(&fetch).await,
@@ -321,7 +321,7 @@ impl<H: Host> Service<H> {
                 Limit::Listed | Limit::Doubted => !report.is_out_of_time,
                 Limit::Background | Limit::Small | Limit::Within(_) => false,
             };
-            // Such a node has only its upstreams' word, which they may still be looking up.
+            // Such a node has only its upstreams' answers, which they may still be looking up.
             report.is_unfinished |= is_everyone && inquiry.has_heard(Said::Searching);
             let verdict = inquiry.end_round(&peers(), is_everyone);
             if verdict.is_none() && may_repeat && !report.is_unfinished {

@@ -7,14 +7,16 @@ use std::time::Duration;
 use keelway_peers::Answer;
 use keelway_signature::PublicKey;
 use keelway_transfer::links::Room;
-use keelway_transfer::verdict::{ASK_AGAIN_PAUSE, ASK_AGAIN_TIME, Verdict, Voice, Waits, Word};
+use keelway_transfer::verdict::{
+    ASK_AGAIN_PAUSE, ASK_AGAIN_TIME, PeerAnswer, Standpoint, Verdict, Waits,
+};
 use tokio::time::sleep;
 
 use super::fetcher::is_own_trouble;
 use super::{Host, Service};
 
 /// So many peers that lack the block are asked again in each round, to show that the node still reaches some.
-const WITNESSES: usize = 3;
+const MOST_RECHECKED: usize = 3;
 /// A node whose contact keeps breaking gives no peer up. Its inquiry ends this long after the first round.
 const LONGEST_REPEATS: Duration = ASK_AGAIN_TIME.saturating_mul(4);
 
@@ -23,7 +25,7 @@ const LONGEST_REPEATS: Duration = ASK_AGAIN_TIME.saturating_mul(4);
 pub(super) enum Said {
     /// It lacks them, and so many of the nodes that it answers for were unreachable.
     Lacks(u32),
-    /// The same, from an upstream that has no word of the members.
+    /// The same, from an upstream that is cut off from the members.
     CutOff(u32),
     /// An upstream is still looking them up.
     Searching,
@@ -36,7 +38,7 @@ pub(super) enum Said {
 pub(super) struct Inquiry<'a, H> {
     service: &'a Service<H>,
     /// Each peer's last answer, and its voice at that time.
-    answers: BTreeMap<PublicKey, (Said, Voice)>,
+    answers: BTreeMap<PublicKey, (Said, Standpoint)>,
     /// The peers of the round that is running.
     asked: Vec<PublicKey>,
     round_began: Duration,
@@ -68,15 +70,15 @@ impl<H: Host> Service<H> {
     pub(super) fn gives_up_on(&self, peer: PublicKey, asked_at: Duration) -> bool {
         let (contact, mut waits) = (self.parts.directory.in_contact_for(), self.waits.lock());
         waits.note_unknown(peer, asked_at, self.now());
-        waits.word_of(&peer, contact) == Word::Unreachable
+        waits.answer_of(&peer, contact) == PeerAnswer::Unreachable
     }
 
-    pub(super) fn voice_of(&self, peer: &PublicKey) -> Voice {
+    pub(super) fn standpoint_of(&self, peer: &PublicKey) -> Standpoint {
         let directory = &self.parts.directory;
         match self.list().find(peer).is_some() && directory.is_towards_members(peer) {
-            true if directory.is_downstream() => Voice::Upstream,
-            true => Voice::Member,
-            false => Voice::Aside,
+            true if directory.is_downstream() => Standpoint::Upstream,
+            true => Standpoint::Member,
+            false => Standpoint::Aside,
         }
     }
 }
@@ -104,7 +106,7 @@ impl<'a, H: Host> Inquiry<'a, H> {
             Said::Lacks(_) | Said::CutOff(_) => self.service.waits.lock().note_answer(&peer),
             Said::Searching | Said::Unsent => {}
         }
-        self.answers.insert(peer, (said, self.service.voice_of(&peer)));
+        self.answers.insert(peer, (said, self.service.standpoint_of(&peer)));
     }
 
     /// Sets have come, so the answers so far are about others than are wanted now.
@@ -126,23 +128,27 @@ impl<'a, H: Host> Inquiry<'a, H> {
         self.answers.values().any(|it| it.0 == said)
     }
 
-    fn answer_of(&self, peer: &PublicKey, contact: Option<Duration>) -> (Voice, Word) {
-        let Some(&(said, voice)) = self.answers.get(peer) else {
-            return (self.service.voice_of(peer), Word::Unknown);
+    fn answer_of(&self, peer: &PublicKey, contact: Option<Duration>) -> (Standpoint, PeerAnswer) {
+        let Some(&(said, standpoint)) = self.answers.get(peer) else {
+            return (self.service.standpoint_of(peer), PeerAnswer::Unknown);
         };
         match said {
             // An earlier round's answer does not show that the node still reaches that peer.
             Said::Lacks(unreachable) if !self.asked.contains(peer) => {
-                (Voice::Aside, Word::Lacks { unreachable })
+                (Standpoint::Aside, PeerAnswer::Lacks { unreachable })
             }
-            Said::Lacks(unreachable) => (voice, Word::Lacks { unreachable }),
-            Said::CutOff(unreachable) if voice == Voice::Aside => {
-                (voice, Word::Lacks { unreachable })
+            Said::Lacks(unreachable) => (standpoint, PeerAnswer::Lacks { unreachable }),
+            Said::CutOff(unreachable) if standpoint == Standpoint::Aside => {
+                (standpoint, PeerAnswer::Lacks { unreachable })
             }
-            Said::CutOff(_) | Said::Searching | Said::Unsent => (voice, Word::Unreachable),
-            Said::Unknown(..) => match self.waits.word_of(peer, contact) {
-                Word::Unknown => (voice, self.service.waits.lock().word_of(peer, contact)),
-                word => (voice, word),
+            Said::CutOff(_) | Said::Searching | Said::Unsent => {
+                (standpoint, PeerAnswer::Unreachable)
+            }
+            Said::Unknown(..) => match self.waits.answer_of(peer, contact) {
+                PeerAnswer::Unknown => {
+                    (standpoint, self.service.waits.lock().answer_of(peer, contact))
+                }
+                answer => (standpoint, answer),
             },
         }
     }
@@ -155,36 +161,42 @@ impl<'a, H: Host> Inquiry<'a, H> {
         let (directory, now) = (&self.service.parts.directory, self.service.now());
         let contact = directory.in_contact_for();
         let mut all = Vec::from_iter(peers.iter().map(|peer| self.answer_of(peer, contact)));
-        let unknown = peers.iter().zip(&all).filter(|(_, it)| it.1 == Word::Unknown);
+        let unknown = peers.iter().zip(&all).filter(|(_, it)| it.1 == PeerAnswer::Unknown);
         let unknown = Vec::from_iter(unknown.map(|(peer, _)| *peer));
         if is_everyone {
-            all.extend(directory.awaits_spares().then_some((Voice::Aside, Word::Unknown)));
-            all.extend((0..directory.absent_spares()).map(|_| (Voice::Aside, Word::Unreachable)));
+            all.extend(
+                directory.awaits_spares().then_some((Standpoint::Aside, PeerAnswer::Unknown)),
+            );
+            all.extend(
+                (0..directory.absent_spares())
+                    .map(|_| (Standpoint::Aside, PeerAnswer::Unreachable)),
+            );
             // Observers that have all lost their members still answer each other.
             let has_no_upstream = directory.is_orphaned()
-                || directory.is_downstream() && all.iter().all(|it| it.0 == Voice::Aside);
+                || directory.is_downstream() && all.iter().all(|it| it.0 == Standpoint::Aside);
             if has_no_upstream || directory.may_have_unmet_members() {
-                all.iter_mut().for_each(|it| it.0 = Voice::Aside);
-                all.push((Voice::Member, Word::Unreachable));
+                all.iter_mut().for_each(|it| it.0 = Standpoint::Aside);
+                all.push((Standpoint::Member, PeerAnswer::Unreachable));
             }
         }
         let verdict = Verdict::of(all);
         // The others have answered long before a silent peer is given up.
         let is_stale = now >= self.round_began + ASK_AGAIN_TIME
             && self.asked.iter().any(|it| self.is_unknown(it));
-        let is_witness = |peer: &&PublicKey| {
+        let lacks_block = |peer: &&PublicKey| {
             matches!(
                 self.answers.get(peer),
-                Some((Said::Lacks(_), Voice::Member | Voice::Upstream))
+                Some((Said::Lacks(_), Standpoint::Member | Standpoint::Upstream))
             )
         };
-        let witnesses = Vec::from_iter(peers.iter().filter(is_witness).take(WITNESSES).copied());
+        let rechecked =
+            Vec::from_iter(peers.iter().filter(lacks_block).take(MOST_RECHECKED).copied());
         match verdict {
-            Verdict::Missing { .. } if is_stale && !witnesses.is_empty() => {}
+            Verdict::Missing { .. } if is_stale && !rechecked.is_empty() => {}
             Verdict::AskAgain => {}
             _ => return Some(verdict),
         }
-        self.asked = [unknown, witnesses].concat();
+        self.asked = [unknown, rechecked].concat();
         let is_late = now >= *self.ends_at.get_or_insert(now + LONGEST_REPEATS);
         is_late.then_some(Verdict::AskAgain)
     }

@@ -101,7 +101,7 @@ struct Outcome {
 enum Ending {
     Found(Found),
     /// No peer gave the sets.
-    Vain(Verdict),
+    NotFound(Verdict),
 }
 
 struct Found {
@@ -151,7 +151,7 @@ impl Turns {
 impl Outcome {
     /// Whether it denies the sets on answers that are older than the asker's search.
     fn is_stale(&self, question: Question) -> bool {
-        matches!(self.ending, Ending::Vain(it) if it != Verdict::AskAgain)
+        matches!(self.ending, Ending::NotFound(it) if it != Verdict::AskAgain)
             && self.fresh_from < question.sought_since
     }
 }
@@ -168,7 +168,7 @@ impl Lookup {
     fn stands(&self) -> bool {
         self.outcome.borrow().as_deref().is_none_or(|it| {
             let is_owed = !it.was_given.load(Relaxed) && self.asked_at.elapsed() < ASKS_WITHIN;
-            !matches!(it.ending, Ending::Vain(Verdict::AskAgain))
+            !matches!(it.ending, Ending::NotFound(Verdict::AskAgain))
                 && (is_owed || it.ended_at.elapsed() < KEPT_FOR)
         })
     }
@@ -255,11 +255,11 @@ impl<H: Host> Service<H> {
                 Ending::Found(ref found) if !found.images.is_empty() => {
                     Answer::Chain(found.first_sets(indices))
                 }
-                Ending::Vain(Verdict::Missing { unreachable }) => {
+                Ending::NotFound(Verdict::Missing { unreachable }) => {
                     lacking.without(unreachable, false)
                 }
-                Ending::Found(_) | Ending::Vain(Verdict::CutOff) => lacking.without(1, true),
-                Ending::Vain(_) => break,
+                Ending::Found(_) | Ending::NotFound(Verdict::CutOff) => lacking.without(1, true),
+                Ending::NotFound(_) => break,
             };
         }
         Answer::CatchingUp
@@ -317,9 +317,9 @@ impl<H: Host> Service<H> {
         tokio::spawn(async move {
             let ending = tokio::select! {
                 ending = service.search(question, giver, &turns) => ending,
-                () = service.lookups.until_given_up(question.subject) => Ending::Vain(Verdict::AskAgain),
+                () = service.lookups.until_given_up(question.subject) => Ending::NotFound(Verdict::AskAgain),
             };
-            if matches!(ending, Ending::Vain(_)) {
+            if matches!(ending, Ending::NotFound(_)) {
                 turns.held.lock().detach_all();
             }
             let (ended_at, was_given) = (Instant::now(), false.into());
@@ -346,9 +346,9 @@ impl<H: Host> Service<H> {
                 }
             }
             if inquiry.has_heard(Said::Searching) || inquiry.has_heard(Said::Unsent) {
-                return Ending::Vain(Verdict::AskAgain);
+                return Ending::NotFound(Verdict::AskAgain);
             } else if let Some(verdict) = inquiry.end_round(&peers(), true) {
-                return guess.into_inner().map_or(Ending::Vain(verdict), Ending::Found);
+                return guess.into_inner().map_or(Ending::NotFound(verdict), Ending::Found);
             }
             inquiry.pause().await;
         }

@@ -80,7 +80,7 @@ impl Sequencer {
 
     /// The logged sets that wait for an earlier one, or for their turn.
     pub fn undelivered_sets(&self) -> usize {
-        self.slots.active().map(|(_, slot)| slot.undelivered.len()).sum()
+        self.slots.undelivered_sets()
     }
 
     /// The monotonic time from which [`Sequencer::prepare_commit`] has work.

@@ -1,6 +1,6 @@
 //! Slots whose logged sets are not by the leader that the schedule names now.
 //!
-//! The schedule may be what is wrong, so nothing is logged on its word. Such a slot is only *doubted*, in
+//! The schedule may be what is wrong, so nothing is logged because of it alone. Such a slot is only *doubted*, in
 //! memory, and repair looks for its block. Once the present leader has signed something for it, a
 //! `NewLeader` record begins another version, whose block comes as `late`. The earlier one stays in the log.
 

@@ -243,7 +243,7 @@ impl Sequencer {
     }
 
     /// A gap that wants no late block takes no packets. The owner must know that before one comes,
-    /// since the host goes by its word.
+    /// since the host relies on it.
     pub(super) fn close_unwanted_gaps(&mut self) {
         let unwanted = self.missed.gaps.without(&self.late.wanted).without(self.slots.numbers());
         if self.late.unread_below == 0 && !unwanted.is_empty() {

@@ -239,7 +239,7 @@ impl Sequencer {
         }
         self.settle(now, store);
         if self.slots.len() > tracked {
-            self.limit_open_slots(&mut Turn { now, store });
+            self.note_new_slots(self.slots.len() - tracked, &mut Turn { now, store });
         }
     }
 

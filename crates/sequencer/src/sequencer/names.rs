@@ -21,23 +21,16 @@ pub(super) struct Names {
 
 impl Names {
     pub fn note(&mut self, LoggedSet { claim, bytes, .. }: &LoggedSet, edges: Edges) {
-        if claim.key.index >= self.next && !self.lacks_header() {
+        if claim.key.index >= self.next {
             self.waiting.insert(claim.key.index, (claim.end(), claim.root, *bytes, edges));
         }
         while let Some((end, root, bytes, edges)) = self.waiting.remove(&self.next) {
             self.naming.push(std::mem::replace(&mut self.next, end), &root, bytes, edges);
         }
-        if self.lacks_header() {
-            self.waiting.clear();
-        } else if self.waiting.len() > MOST_SETS {
+        if self.waiting.len() > MOST_SETS {
             // A block with that many has no Alpenglow id anyway.
             self.waiting.pop_last();
         }
-    }
-
-    /// Whether the first set is logged, and begins with no header.
-    pub fn lacks_header(&self) -> bool {
-        self.next > 0 && !self.naming.has_header()
     }
 
     /// The naming of a block that ends here. There is none if some of its sets were logged under other rules.

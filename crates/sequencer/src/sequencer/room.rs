@@ -88,6 +88,19 @@ impl Sequencer {
         self.slots.range((Bound::Excluded(slot), Bound::Unbounded))
     }
 
+    /// With several seats, thousands of slots may wait in the backlog, and counting the open ones visits them
+    /// all. So between ticks, each new slot is taken to be open until that would be too many.
+    pub(super) fn note_new_slots(&mut self, count: usize, turn: &mut Turn<'_>) {
+        let most_open = self.open_slots + count;
+        let has_room =
+            |window: Window| window.slot_length.seats() > 1 && most_open <= most_open_slots(window);
+        if self.window.is_some_and(has_room) {
+            self.open_slots = most_open;
+        } else {
+            self.limit_open_slots(turn);
+        }
+    }
+
     /// Lets open slots expire while there are too many, those of the payer with the most first. Next go those
     /// outside the regular window, those that nobody is delivering, and those that have waited longest.
     /// They go on collecting.

@@ -32,7 +32,7 @@ pub(super) enum Ending {
 /// A set that the owner is collecting. The budget for incomplete sets pays for it.
 pub(super) struct Partial {
     pub held: Positions,
-    /// The owner's latest word.
+    /// The owner's latest report.
     pub facts: Witnessed,
     /// What the log shows of it, if it was dropped before.
     pub remnant: Option<TaggedClaim>,
@@ -350,9 +350,8 @@ impl Slot {
         match *record {
             Record::Set(set @ LoggedSet { claim, bytes, received_unix_us, edges, .. }) => {
                 if let Some(edges) = edges.filter(|_| self.may_complete()) {
-                    let names = self.names.get_or_insert_default();
-                    names.note(&set, edges);
-                    self.lacks_header |= claim.key.index == 0 && names.lacks_header();
+                    self.names.get_or_insert_default().note(&set, edges);
+                    self.lacks_header |= claim.key.index == 0 && !edges.has_header();
                 }
                 let row = self.file(&claim.tagged());
                 (row.logged, row.position) = (Logged::Whole, position);

@@ -1,7 +1,7 @@
 //! The slots that are open or ended.
 //!
-//! A window can have 40,000 slots, of which a few dozen are at work. So the others *rest*: their sizes are
-//! summed up and their parents are indexed, and what runs at each tick, commit or segment visits only the *active* ones.
+//! A window can have 40,000 slots, of which a few dozen are at work. So the others *rest*, and what runs at each
+//! tick, commit or segment visits only the *active* ones. What runs at each set visits only those that have just changed.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::ops::Deref;
@@ -22,14 +22,23 @@ pub(super) struct Tracked {
     resting: Resting,
     /// Those that have come to rest since [`Self::take_changed`].
     newly_resting: BTreeSet<u64>,
+    /// The active ones that may have changed since [`Self::rest`].
+    touched: BTreeSet<u64>,
+    untouched: Untouched,
+}
+
+/// What is asked for at each set. Thousands of slots are active while they wait in the backlog.
+#[derive(Default, PartialEq, Eq, Debug)]
+struct Untouched {
+    sets: usize,
+    rows: usize,
+    undelivered: usize,
+    /// The parent that each one's first set names, and its own number.
+    children: BTreeSet<(u64, u64)>,
 }
 
 #[derive(Default, PartialEq, Eq, Debug)]
 struct Resting {
-    sets: usize,
-    rows: usize,
-    /// The parent that each one's first set names, and its own number.
-    children: BTreeSet<(u64, u64)>,
     crowded: BTreeSet<u64>,
     expired: BTreeSet<u64>,
     ages: BTreeSet<Age>,
@@ -49,18 +58,28 @@ impl Age {
     }
 }
 
-impl Resting {
+impl Untouched {
     fn add(&mut self, number: u64, slot: &Slot) {
         (self.sets, self.rows) = (self.sets + slot.rows.len(), self.rows + slot.own_rows());
+        self.undelivered += slot.undelivered.len();
         self.children.extend(first_sets_parent(slot).map(|parent| (parent, number)));
+    }
+
+    fn remove(&mut self, number: u64, slot: &Slot) {
+        (self.sets, self.rows) = (self.sets - slot.rows.len(), self.rows - slot.own_rows());
+        self.undelivered -= slot.undelivered.len();
+        first_sets_parent(slot).inspect(|&parent| _ = self.children.remove(&(parent, number)));
+    }
+}
+
+impl Resting {
+    fn add(&mut self, number: u64, slot: &Slot) {
         self.crowded.extend(slot.is_crowded().then_some(number));
         self.expired.extend(slot.may_complete().then_some(number));
         self.ages.insert(Age::of(number, slot));
     }
 
     fn remove(&mut self, number: u64, slot: &Slot) {
-        (self.sets, self.rows) = (self.sets - slot.rows.len(), self.rows - slot.own_rows());
-        first_sets_parent(slot).inspect(|&parent| _ = self.children.remove(&(parent, number)));
         self.crowded.remove(&number);
         self.expired.remove(&number);
         self.ages.remove(&Age::of(number, slot));
@@ -99,27 +118,29 @@ impl Tracked {
 
     pub fn get_mut(&mut self, number: &u64) -> Option<&mut Slot> {
         let slot = self.slots.get_mut(number)?;
-        if self.active.insert(*number) {
-            self.resting.remove(*number, slot);
+        if self.touched.insert(*number) {
+            self.untouched.remove(*number, slot);
+            if self.active.insert(*number) {
+                self.resting.remove(*number, slot);
+            }
         }
         Some(slot)
     }
 
     pub fn get_or_add(&mut self, number: u64, new: impl FnOnce() -> Slot) -> &mut Slot {
-        let slot = self.slots.entry(number).or_insert_with(|| {
+        self.slots.entry(number).or_insert_with(|| {
             self.numbers.insert(number);
             self.active.insert(number);
+            self.touched.insert(number);
             Box::new(new())
         });
-        if self.active.insert(number) {
-            self.resting.remove(number, slot);
-        }
-        slot
+        self.get_mut(&number).expect("it is there now")
     }
 
     pub fn remove(&mut self, number: &u64) -> Option<Slot> {
         self.get_mut(number)?;
         self.active.remove(number);
+        self.touched.remove(number);
         self.newly_resting.remove(number);
         self.numbers.remove_slots(*number..=*number);
         self.slots.remove(number).map(|slot| *slot)
@@ -148,15 +169,15 @@ impl Tracked {
 
     /// Lets the ended slots rest.
     pub fn rest(&mut self) {
-        self.active.retain(|&number| {
+        for number in std::mem::take(&mut self.touched) {
             let slot = &self.slots[&number];
-            let stays = is_at_work(slot);
-            if !stays {
+            self.untouched.add(number, slot);
+            if !is_at_work(slot) {
+                self.active.remove(&number);
                 self.resting.add(number, slot);
                 self.newly_resting.insert(number);
             }
-            stays
-        });
+        }
     }
 
     /// The open slots, and all that may have changed since the last call.
@@ -166,12 +187,20 @@ impl Tracked {
     }
 
     pub fn sets(&self) -> usize {
-        self.resting.sets + self.active().map(|(_, slot)| slot.rows.len()).sum::<usize>()
+        self.untouched.sets + self.touched().map(|slot| slot.rows.len()).sum::<usize>()
     }
 
     /// The sum of [`Slot::own_rows`].
     pub fn own_rows(&self) -> usize {
-        self.resting.rows + self.active().map(|(_, slot)| slot.own_rows()).sum::<usize>()
+        self.untouched.rows + self.touched().map(Slot::own_rows).sum::<usize>()
+    }
+
+    pub fn undelivered_sets(&self) -> usize {
+        self.untouched.undelivered + self.touched().map(|it| it.undelivered.len()).sum::<usize>()
+    }
+
+    fn touched(&self) -> impl Iterator<Item = &Slot> {
+        self.touched.iter().map(|number| &*self.slots[number])
     }
 
     /// Those that are [crowded](Slot::is_crowded), in no order.
@@ -182,10 +211,10 @@ impl Tracked {
 
     /// The slots whose first sets name this parent, lowest first.
     pub fn children_of(&self, parent: u64) -> Vec<u64> {
-        let resting = self.resting.children.range((parent, 0)..=(parent, u64::MAX));
-        let active = self.active.range(parent..).copied();
-        let active = active.filter(|it| first_sets_parent(&self.slots[it]) == Some(parent));
-        let mut children = Vec::from_iter(resting.map(|&(_, child)| child).chain(active));
+        let indexed = self.untouched.children.range((parent, 0)..=(parent, u64::MAX));
+        let touched = self.touched.range(parent..).copied();
+        let touched = touched.filter(|it| first_sets_parent(&self.slots[it]) == Some(parent));
+        let mut children = Vec::from_iter(indexed.map(|&(_, child)| child).chain(touched));
         children.sort_unstable();
         children
     }
@@ -198,6 +227,11 @@ impl Tracked {
             resting.add(number, slot);
         }
         assert_eq!(self.resting, resting);
+        let mut untouched = Untouched::default();
+        let slots = self.slots.iter().filter(|it| !self.touched.contains(it.0));
+        slots.for_each(|(&number, slot)| untouched.add(number, slot));
+        assert_eq!(self.untouched, untouched);
+        assert!(self.touched.is_subset(&self.active));
         assert_eq!(self.numbers, self.slots.keys().copied().collect());
     }
 }

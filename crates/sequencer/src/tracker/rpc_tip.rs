@@ -1,4 +1,4 @@
-//! Moves the tip by an RPC's word. Unlike a host, an RPC may be wrong in either direction.
+//! Moves the tip by what an RPC reports. Unlike a host, an RPC may be wrong in either direction.
 //!
 //! So the node refuses a slot only if the RPC and the leaders' signatures both rule it out. While the
 //! two disagree, the window covers both places. See journal/what-bears-out-a-tip.md.
@@ -10,7 +10,7 @@ use keelway_fragment::Schedule;
 use keelway_types::{Now, TipSource};
 
 use super::WindowTracker;
-use super::witnesses::Witnesses;
+use super::recent_signers::RecentSigners;
 use crate::Sequencer;
 
 /// An RPC is up to date while it lags by at most this much, or a quarter of the window's slots ahead.
@@ -20,8 +20,8 @@ const LEAST_TOLERANCE_ROUNDS: u64 = 4;
 const LONE_TRIAL_SLOTS: u64 = 2048;
 /// Agave calls itself healthy up to 128 slots behind. A chain's clock that shows far more may well be wrong itself.
 const USUAL_LAG_SLOTS: u64 = 256;
-/// The leaders of so many of the newest signed rounds are an RPC's witnesses.
-const WITNESSED_ROUNDS: u64 = 1024;
+/// The leaders of so many of the newest signed rounds can confirm an RPC's tip.
+const RECENT_ROUNDS: u64 = 1024;
 /// An RPC that lags gains on the chain only if it is faster by one part in this many. No pace is known better.
 const GAIN_ONE_IN: u32 = 16;
 
@@ -57,9 +57,9 @@ pub(super) struct RpcDoubt {
     /// A monotonic time, and how long before it a chain that has not halted made the tip's slot.
     /// Only an RPC that makes up for that time, or a block that comes on time, brings it down.
     lag: Option<(Duration, Duration)>,
-    witnesses: Witnesses,
+    recent_signers: RecentSigners,
     /// Where the chain is by most of the leaders who are heard. It stops soon after the newest signed slot.
-    witnessed: Option<u64>,
+    confirmed: Option<u64>,
     /// The tip when two leaders' blocks had first come on time, and when that was.
     on_time_since: Option<(u64, Duration)>,
     /// The newest signed slot, and when it last rose in this run.
@@ -163,7 +163,7 @@ impl WindowTracker {
         if self.host().tip == Some(slot) && self.rpc.given.is_none_or(|(given, _)| given != slot) {
             self.rpc.given = Some((slot, now.monotonic.saturating_sub(age)));
         }
-        // A few leaders may sign early, so their word alone calls no RPC behind.
+        // A few leaders may sign early, so their slots alone call no RPC behind.
         let after = self.window(now);
         let known = after.least_tip.max(self.rpc.proven.map_or(0, |(slot, _)| slot));
         let is_behind = after.is_host_silent || known.saturating_sub(slot) > tolerance;
@@ -218,7 +218,7 @@ impl WindowTracker {
     }
 
     /// Holds the RPC's tip against the `seen` slots, which are newest first, and none of which was signed early.
-    pub(super) fn hear_witnesses(
+    pub(super) fn note_recent_signers(
         &mut self,
         sequencer: &Sequencer,
         schedule: &Schedule,
@@ -232,15 +232,15 @@ impl WindowTracker {
         self.note_block_on_time(sequencer, schedule, now);
         self.note_far_flood(sequencer, tip, now);
 
-        self.rpc.witnessed = None;
+        self.rpc.confirmed = None;
         if self.believed_by_a_third() >= tip {
             return;
         }
-        let witnessed = WITNESSED_ROUNDS * self.seats_at(tip);
+        let confirmed = RECENT_ROUNDS * self.seats_at(tip);
         let signed = seen.filter_map(|slot| Some((slot, *schedule.leader(slot)?)));
-        let signed = Vec::from_iter(signed.take(witnessed as usize));
+        let signed = Vec::from_iter(signed.take(confirmed as usize));
         let Some(&(passed, _)) = signed.iter().find(|it| it.0 <= tip) else { return };
-        let around = passed.saturating_sub(witnessed)..=passed;
+        let around = passed.saturating_sub(confirmed)..=passed;
         let scheduled = around.filter_map(|slot| schedule.leader(slot).copied());
         let heard = |slot| sequencer.first_heard(slot);
         let length = self.timing.length_at(tip);
@@ -249,12 +249,12 @@ impl WindowTracker {
         let borne_out = self.host_pace.fastest_borne_out().map(|it| length.with_round_of(it));
         let pace = borne_out.map_or(pace, |it| it.min(pace));
         let speed = length.duration().div_duration_f64(pace.duration());
-        self.rpc.witnesses.note_signed(signed.into_iter(), heard, speed, now.monotonic);
+        self.rpc.recent_signers.note_signed(signed.into_iter(), heard, speed, now.monotonic);
         let lasts = self.patience_at(tip) / 2;
         let run_on =
             |slot, time| self.timing.slot_after(slot, time).saturating_add(self.ahead_of(slot));
-        let chain_at = self.rpc.witnesses.chain_at(scheduled, run_on, lasts, now.monotonic);
-        self.rpc.witnessed = Some(self.near(Some(passed)).min(chain_at.unwrap_or(u64::MAX)));
+        let chain_at = self.rpc.recent_signers.chain_at(scheduled, run_on, lasts, now.monotonic);
+        self.rpc.confirmed = Some(self.near(Some(passed)).min(chain_at.unwrap_or(u64::MAX)));
     }
 
     fn note_far_flood(&mut self, sequencer: &Sequencer, tip: u64, now: Now) {
@@ -278,19 +278,19 @@ impl WindowTracker {
         if seen.find(|slot| slot <= further.end()).is_some_and(|slot| further.contains(&slot)) {
             return;
         }
-        let last = self.rpc.witnesses.last_on_time();
+        let last = self.rpc.recent_signers.last_on_time();
         let heard = |slot| Some((slot, sequencer.first_heard(slot)?, *schedule.leader(slot)?));
         let is_new =
             |it: &(u64, _, _)| Some(it.1) > last && self.is_within(tolerance, (due, it.1), now);
         let Some((slot, at, leader)) = near.rev().filter_map(heard).find(is_new) else { return };
-        self.rpc.witnesses.note_on_time(slot, leader, at);
+        self.rpc.recent_signers.note_on_time(slot, leader, at);
         let since_slot = now.monotonic.saturating_sub(at) + self.least_time_between(tip, slot);
         let lag = since_slot.saturating_sub(self.least_time_between(slot, tip));
         self.rpc.lag = Some((now.monotonic, lag));
         if slot.abs_diff(tip) <= tolerance {
             self.host_pace.bear_out(now.monotonic);
         }
-        if self.rpc.witnesses.on_time_by_two().is_some() && self.rpc.newest_early.is_none() {
+        if self.rpc.recent_signers.on_time_by_two().is_some() && self.rpc.newest_early.is_none() {
             self.rpc.on_time_since.get_or_insert((tip, now.monotonic));
         }
     }
@@ -363,12 +363,12 @@ impl WindowTracker {
         let believe = |slot| self.believed_by_a_third().max(slot).min(by_time);
         // The other leaders first get time to be heard.
         let has_lasted = |(slot, at)| now.monotonic >= at + self.patience_at(slot) / 2;
-        let on_time = self.rpc.witnesses.on_time_by_two();
+        let on_time = self.rpc.recent_signers.on_time_by_two();
         let on_time = on_time.filter(|_| self.rpc.on_time_since.is_some_and(has_lasted));
-        let witnessed = self.rpc.witnessed.unwrap_or(0);
+        let confirmed = self.rpc.confirmed.unwrap_or(0);
         Believed {
-            to_end: believe(witnessed),
-            to_shut_out: believe(witnessed.min(self.near(on_time))),
+            to_end: believe(confirmed),
+            to_shut_out: believe(confirmed.min(self.near(on_time))),
         }
     }
 
@@ -409,7 +409,7 @@ impl WindowTracker {
 
     /// Whether no block has come on time by an RPC that, by the chain's clock, lags far.
     pub fn may_lag_far(&self) -> bool {
-        self.rpc.far_lag.is_some() && self.rpc.witnesses.last_on_time().is_none()
+        self.rpc.far_lag.is_some() && self.rpc.recent_signers.last_on_time().is_none()
     }
 
     /// See [`Window::last_in_doubt`](keelway_types::Window::last_in_doubt).

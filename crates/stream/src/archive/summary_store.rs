@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use keelway_backoff::Backoff;
 use keelway_fragment::PublicKey;
 use keelway_ledger::{Checkpoint, LedgerError};
 use keelway_log::{Log, LogError, LogReader, Options, Position, RealDisk};
@@ -36,9 +37,8 @@ const MOST_RECORDS_AT_A_STOP: usize = 1 << 20;
 /// Each commit is padded to a block, so summaries are saved in batches. Until then the main log has them.
 const SAVE_EVERY: Duration = Duration::from_secs(30);
 
-/// After a lack of room or of descriptors. After other failures the pause doubles, up to the longest.
-const RETRY_AFTER: Duration = Duration::from_secs(2);
-const LONGEST_RETRY: Duration = Duration::from_secs(600);
+/// The pause after a failure. After a lack of room or of descriptors it stays at the first.
+const RETRY: Backoff = Backoff::from_secs(2, 600);
 
 /// Enough for a failed 32:32 set and a few pairs. More would let one lying leader flush the store.
 const MOST_PROOF_BYTES: usize = 48 << 10;
@@ -211,7 +211,7 @@ impl Stage {
             return Some(left);
         }
         self.try_step(is_last).unwrap_or_else(|error| {
-            let pause = self.failure.map_or(RETRY_AFTER, |(_, last)| LONGEST_RETRY.min(2 * last));
+            let pause = self.failure.map_or(RETRY.first, |(_, last)| RETRY.after(last));
             tracing::warn!(%error, ?pause, "slot summaries are put off; blocks are not affected");
             self.failure = Some((Instant::now(), pause));
             Some(pause)
@@ -228,7 +228,7 @@ impl Stage {
                 Duration::ZERO,
                 open,
             ) {
-                Err(error) if error.is_temporary() => return Ok(Some(RETRY_AFTER)),
+                Err(error) if error.is_temporary() => return Ok(Some(RETRY.first)),
                 store => {
                     Follower::open(data_folder.clone(), store?, log.clone(), leader_of.clone())?
                         .into()
@@ -467,7 +467,7 @@ impl Follower {
         match self.log.room().write_beside(place, Duration::ZERO, || self.store.commit()) {
             Ok(()) => (self.unsaved, self.unsealed_from) = (None, self.unsaved_from.take()),
             Err(error) if error.is_temporary() => {
-                self.unsaved = Some((Instant::now() + RETRY_AFTER, u64::MAX));
+                self.unsaved = Some((Instant::now() + RETRY.first, u64::MAX));
                 return Ok(());
             }
             Err(error) => return Err(error),

@@ -36,9 +36,9 @@ enum Source {
 const SOURCES: [Source; 3] = [Source::Current, Source::Old, Source::Fetched];
 
 /// A read of old slots, which any thread may [run](Self::run) while the follower gets new ranges.
-pub struct OldRead(Errand);
+pub struct OldRead(ReadJob);
 
-enum Errand {
+enum ReadJob {
     List { archive: Archive, from: u64 },
     Listed(Result<Held, Fault>),
     LookUp(LookUp),
@@ -49,14 +49,14 @@ impl OldRead {
     /// Waits for the disk. Hand the result to [`Following::end_old_read`](super::Following::end_old_read).
     pub fn run(self) -> Self {
         Self(match self.0 {
-            Errand::List { archive, from } => Errand::Listed(list(&archive, from)),
-            Errand::Sets(mut version) => {
+            ReadJob::List { archive, from } => ReadJob::Listed(list(&archive, from)),
+            ReadJob::Sets(mut version) => {
                 version.read_batch(SETS_PER_POLL);
-                Errand::Sets(version)
+                ReadJob::Sets(version)
             }
-            Errand::LookUp(mut look_up) => {
+            ReadJob::LookUp(mut look_up) => {
                 look_up.run();
-                Errand::LookUp(look_up)
+                ReadJob::LookUp(look_up)
             }
             listed => listed,
         })
@@ -197,20 +197,23 @@ impl Backlog {
         if self.reading.is_some() {
             return None;
         }
-        let (reading, errand) = if let Some(version) = self.giving[Source::Old as usize].take() {
-            (Reading::Slot(version.slot), Errand::Sets(version))
+        let (reading, job) = if let Some(version) = self.giving[Source::Old as usize].take() {
+            (Reading::Slot(version.slot), ReadJob::Sets(version))
         } else if let Some(from) = self.listing_due() {
-            (Reading::List, Errand::List { archive: self.archive.clone(), from })
+            (Reading::List, ReadJob::List { archive: self.archive.clone(), from })
         } else {
             let first = self.next_slot_of(&self.old).filter(|&slot| !self.upcoming.knows(slot))?;
             let slots = self.old.within(first..self.unlisted_from.unwrap_or(u64::MAX)).flatten();
             let needs_sets =
                 |slot| gate.lacks_version(slot, None) && gate.has().begun(slot).is_none();
             let slots = std::iter::once(first).chain(slots.skip_while(|&slot| slot == first));
-            (Reading::LookUp, Errand::LookUp(self.upcoming.begin(&self.archive, slots, needs_sets)))
+            (
+                Reading::LookUp,
+                ReadJob::LookUp(self.upcoming.begin(&self.archive, slots, needs_sets)),
+            )
         };
         self.reading = Some(reading);
-        Some(OldRead(errand))
+        Some(OldRead(job))
     }
 
     /// Gives what was read. It does not wait for the disk.
@@ -221,9 +224,9 @@ impl Backlog {
         now: Duration,
     ) -> Result<(), Fault> {
         match (self.reading.take(), read.0) {
-            (Some(Reading::List), Errand::Listed(held)) => self.add_listed(&held?),
-            (_, Errand::LookUp(look_up)) => self.upcoming.end(look_up),
-            (_, Errand::Sets(mut version)) => {
+            (Some(Reading::List), ReadJob::Listed(held)) => self.add_listed(&held?),
+            (_, ReadJob::LookUp(look_up)) => self.upcoming.end(look_up),
+            (_, ReadJob::Sets(mut version)) => {
                 // A read that found no set has reached the version's end.
                 while version.advance(gate, true, now)? {
                     if !version.has_read() {

@@ -4,12 +4,13 @@
 //! is charged to the leader whose block began it. A leader has one search at a time and a bounded
 //! rate, and the leader that has waited longest goes first.
 //!
-//! A search in vain can take half a minute. So the newest one makes way for a leader that has had no failure.
+//! A search that fails can take half a minute. So the newest one makes way for a leader that has had no failure.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keelway_ancestry::NO_ID;
+use keelway_backoff::Backoff;
 use keelway_fragment::PublicKey;
 use keelway_proto::BlockName;
 use keelway_types::LeakyBucket;
@@ -25,9 +26,8 @@ const LEAST_TURN: Duration = Duration::from_secs(1);
 /// Where there is room for only one search, a block that has made way for this long gets a whole one.
 const LONGEST_YIELD: Duration = Duration::from_secs(30);
 /// The pause before a block is looked for again. It doubles with each failure.
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_PAUSE: Duration = Duration::from_secs(4);
-/// These bound a leader to 10 vain searches a second, or 10,000 blocks, or 500 MB.
+const PAUSE: Backoff = Backoff::from_millis(100, 4000);
+/// These bound a leader to 10 failed searches a second, or 10,000 blocks, or 500 MB.
 const FAILURE_COST: Duration = Duration::from_millis(100);
 const BLOCK_COST: Duration = Duration::from_micros(100);
 const NANOS_PER_BYTE: u64 = 2;
@@ -130,7 +130,7 @@ impl Searches {
             has_tried_log: false,
             missing_at: None,
             due: now,
-            pause: FIRST_PAUSE,
+            pause: PAUSE.first,
             yields_since: None,
         };
         let wanted = self.wanted.entry(block).or_insert(new);
@@ -247,7 +247,7 @@ impl Searches {
             self.failures.insert(ended.leader, block);
             self.queues.remove(block, wanted);
             (wanted.due, wanted.yields_since) = (now + wanted.pause, None);
-            wanted.pause = (2 * wanted.pause).min(LONGEST_PAUSE);
+            wanted.pause = PAUSE.after(wanted.pause);
             self.queues.insert(block, wanted);
         }
     }

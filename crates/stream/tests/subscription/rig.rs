@@ -187,7 +187,7 @@ impl TestNode {
 
     /// Commits as a running node does, so that a crash can tear its last sets.
     pub fn sync_once(&mut self) {
-        self.pipeline.as_mut().unwrap().books.write_witnesses(keelway_log::Syncs::One);
+        self.pipeline.as_mut().unwrap().books.write_commit_copies(keelway_log::Syncs::One);
     }
 
     pub fn commit(&mut self) {

@@ -1,6 +1,6 @@
 //! Finds the blocks of a range that only a child far above it names, whatever forks lie between.
 //!
-//! Each source lists the far links of its own blocks. That is only its word, so the child is fetched
+//! Each source lists the far links of its own blocks. That is only its claim, so the child is fetched
 //! and checked against its leader's signature before the parent counts as missing.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -39,7 +39,7 @@ impl FirstBlock {
 impl<S: Sources> History<S> {
     /// Whether the block of `slot` has no parent: it names one by zeros, and no source knows of an older block.
     ///
-    /// A peer's word is enough here, and so is its silence. At worst, the slots under the first block
+    /// A peer's claim is enough here, and so is its silence. At worst, the slots under the first block
     /// are then a gap.
     pub(super) async fn starts_chain(
         &mut self,

@@ -8,9 +8,9 @@ use keelway_fragment::Root;
 
 use super::far::FarLinks;
 use super::first_block::FirstBlock;
+use super::later_blocks::LaterBlocks;
 use super::search::Search;
 use super::wanted::{Pace, Wanted};
-use super::witnesses::Witnesses;
 use super::{BlockName, Sources, Step};
 
 /// Bounds a walk back through blocks that nobody lists.
@@ -35,7 +35,7 @@ pub struct History<S: Sources> {
     pub(super) pace: Pace,
     /// What the caller was told. A block that was named as missing counts as given.
     pub(super) ancestry: Ancestry,
-    witnesses: Witnesses,
+    later_blocks: LaterBlocks,
     /// The tip when the call began. Blocks of later slots may have come since they were listed.
     pub(super) tip: u64,
     /// Peers that are not followed must list every slot too.
@@ -70,7 +70,7 @@ impl<S: Sources> History<S> {
             wanted: BTreeMap::new(),
             pace: Pace::default(),
             ancestry: Ancestry::from_floor(slots.start),
-            witnesses: Witnesses::new(store.seats()),
+            later_blocks: LaterBlocks::new(store.seats()),
             tip: store.tip(),
             passed: slots.start,
             doubts_end: None,
@@ -128,12 +128,12 @@ impl<S: Sources> History<S> {
             return self.slots.end;
         }
         if self.doubts_end.is_none() {
-            let (end, top) = (self.slots.end, self.witnesses.last().map_or(0, |slot| slot + 1));
+            let (end, top) = (self.slots.end, self.later_blocks.last().map_or(0, |slot| slot + 1));
             let is_in_doubt = self.unanchored_holes().next().is_some();
             self.has_given_up_on_seat = is_in_doubt && self.has_outrun_seat(top);
             if !is_in_doubt || self.has_given_up_on_seat {
                 self.doubts_end =
-                    Some(if self.witnesses.has_anchor() { top.max(end) } else { end });
+                    Some(if self.later_blocks.has_anchor() { top.max(end) } else { end });
             }
         }
         self.doubts_end.map_or(u64::MAX, |end| end.saturating_add(ANCHOR_SLOTS))
@@ -141,14 +141,16 @@ impl<S: Sources> History<S> {
 
     /// The empty slots of the range in which a later block of their seat may yet have missing ancestors.
     fn unanchored_holes(&self) -> impl Iterator<Item = Range<u64>> {
-        self.holes_from(0..self.slots.end, |seat| self.witnesses.newest_anchor(seat).unwrap_or(0))
+        self.holes_from(0..self.slots.end, |seat| {
+            self.later_blocks.newest_anchor(seat).unwrap_or(0)
+        })
     }
 
     /// Whether some seat below `top` has an anchor far past the range.
     fn has_outrun_seat(&self, top: u64) -> bool {
-        let (seats, end) = (self.witnesses.seats, self.slots.end);
+        let (seats, end) = (self.later_blocks.seats, self.slots.end);
         let far = end.saturating_add(MOST_ROUNDS_AWAITED * seats.at(top));
-        far < top && seats.among(far..top).any(|it| self.witnesses.newest_anchor(it) > Some(far))
+        far < top && seats.among(far..top).any(|it| self.later_blocks.newest_anchor(it) > Some(far))
     }
 
     /// Takes on the next parent that is named from far above the range, or else ends the call.
@@ -213,7 +215,7 @@ impl<S: Sources> History<S> {
             self.give(name.0, Step::Block(block));
         }
         self.ancestry.note_block(Block::new(name.0, &name.1), None);
-        self.witnesses.insert(name.0, |slot| self.store.leader(slot));
+        self.later_blocks.insert(name.0, |slot| self.store.leader(slot));
         self.forget_under(name.0).await
     }
 
@@ -254,7 +256,7 @@ impl<S: Sources> History<S> {
 
     /// Names a parent that can't be had, and the holes in which its own ancestors may lie.
     async fn name_gap(&mut self, slot: u64, id: Option<Root>) -> Result<(), S::Error> {
-        let anchor = self.witnesses.anchor_under(slot);
+        let anchor = self.later_blocks.anchor_under(slot);
         // A second gap for a slot is news only if it has another id.
         let is_news = id != Some(NO_ID) || !self.ancestry.ended().contains(slot);
         let mut holes = SlotSet::from_iter(is_news.then_some(slot));
@@ -309,7 +311,7 @@ impl<S: Sources> History<S> {
 
     /// Nothing shows that a slot was skipped if not every member can be asked, or if its seat is forgotten.
     fn names_every_hole(&self) -> bool {
-        self.store.is_downstream() || self.slots.start < self.witnesses.seats.known_from()
+        self.store.is_downstream() || self.slots.start < self.later_blocks.seats.known_from()
     }
 
     /// The peers' lists don't rule out a block of an empty slot from this one on.
@@ -323,7 +325,7 @@ impl<S: Sources> History<S> {
         slots: Range<u64>,
         first_of: impl Fn(Seat) -> u64,
     ) -> impl Iterator<Item = Range<u64>> {
-        let seats = self.witnesses.seats;
+        let seats = self.later_blocks.seats;
         let known = self.ancestry.floor().max(slots.start)..slots.end;
         let firsts = BTreeMap::from_iter(seats.among(known).map(|seat| (seat, first_of(seat))));
         let lowest = firsts.values().min().map_or(slots.end, |&first| first.max(slots.start));
@@ -335,7 +337,7 @@ impl<S: Sources> History<S> {
 
     /// An empty slot of the seat from this one on is not shown to have been skipped.
     fn skipped_below(&self, seat: Seat) -> u64 {
-        self.witnesses.reach(seat, |slot| self.store.leader(slot)).min(self.tip)
+        self.later_blocks.reach(seat, |slot| self.store.leader(slot)).min(self.tip)
     }
 
     fn unshown_holes(&self, end: u64) -> impl Iterator<Item = Range<u64>> {
@@ -347,26 +349,26 @@ impl<S: Sources> History<S> {
     async fn forget_under(&mut self, slot: u64) -> Result<(), S::Error> {
         let floor = slot.min(self.slots.end).saturating_sub(FURTHEST_PARENT_SLOTS);
         if floor > self.ancestry.floor() {
-            let floor = floor.min(self.skipped_below(self.witnesses.seats.of(slot)));
+            let floor = floor.min(self.skipped_below(self.later_blocks.seats.of(slot)));
             let unshown = Vec::from_iter(self.unshown_holes(floor));
             if let Some(hole) = unshown.first().filter(|_| self.doubts_contact()) {
                 self.check_contact(hole.start).await?;
             }
             unshown.into_iter().for_each(|hole| self.name_slots(hole, None));
             self.ancestry.raise_floor(floor);
-            self.witnesses.forget_below(floor);
+            self.later_blocks.forget_below(floor);
         }
         Ok(())
     }
 
     /// Whether the call has read some block of this slot.
     pub(super) fn has_block_of(&self, slot: u64) -> bool {
-        self.witnesses.contains(slot)
+        self.later_blocks.contains(slot)
     }
 
     /// Whether the call has read a block that this one would come after.
     pub(super) fn has_block_before(&self, first: FirstBlock) -> bool {
-        self.witnesses.firsts().any(|slot| first.comes_after(slot))
+        self.later_blocks.firsts().any(|slot| first.comes_after(slot))
     }
 
     /// Whether the block was dealt with or named as missing.

@@ -25,7 +25,7 @@ pub struct Listing {
     pub trimmed_below: u64,
     /// How many of the nodes that the source answers for are left out.
     pub unreachable: u32,
-    /// The source is an upstream or a primary that has no word of the other members.
+    /// The source is an upstream or a primary that is cut off from the other members.
     pub is_cut_off: bool,
 }
 

@@ -15,11 +15,11 @@ mod far;
 mod first_block;
 mod holes;
 mod last_round;
+mod later_blocks;
 mod listing;
 mod search;
 mod source;
 mod wanted;
-mod witnesses;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -69,7 +69,7 @@ pub trait Sources {
     fn cut_off(&self) -> Self::Error;
     /// Whether the peers can't speak for the cluster even if all answer. A spare's primary may be cut
     /// off, and a first node may not have met the other members.
-    fn has_no_word_of_cluster(&self) -> bool {
+    fn is_cut_off_from_members(&self) -> bool {
         false
     }
     /// Whether the peers are only the few nodes that a spare or an observer follows. Any other member may

@@ -19,7 +19,7 @@ use super::source::Source;
 use super::{BlockName, Listing, Sources};
 use crate::Miss;
 use crate::breadth::Breadth;
-use crate::verdict::{Verdict, Voice, Word};
+use crate::verdict::{PeerAnswer, Standpoint, Verdict};
 
 /// Each followed peer may be a page ahead. A node with no more peers than this follows all of them.
 const MOST_FOLLOWED: usize = 32;
@@ -85,9 +85,13 @@ impl Search {
     /// What the peers' answers prove, if those in `unknown` count as unreachable too.
     pub fn verdict(&self, unknown: &[PublicKey], now: Duration) -> Verdict {
         Verdict::of(self.sources.iter().enumerate().filter_map(|(number, source)| {
-            let voice = if number <= self.members { Voice::Member } else { Voice::Aside };
+            let standpoint =
+                if number <= self.members { Standpoint::Member } else { Standpoint::Aside };
             let is_unknown = unknown.contains(&source.peer?);
-            Some((voice, if is_unknown { Word::Unreachable } else { source.word(now) }))
+            Some((
+                standpoint,
+                if is_unknown { PeerAnswer::Unreachable } else { source.answer(now) },
+            ))
         }))
     }
 
@@ -268,12 +272,12 @@ impl<S: Sources> History<S> {
     }
 
     pub(super) fn doubts_contact(&self) -> bool {
-        self.search.doubts_contact || self.store.has_no_word_of_cluster()
+        self.search.doubts_contact || self.store.is_cut_off_from_members()
     }
 
     /// Fails unless a member that counts as reachable answers now. A node without peers passes.
     pub(super) async fn check_contact(&mut self, slot: u64) -> Result<(), S::Error> {
-        Self::check_word(&self.store).await?;
+        Self::check_not_cut_off(&self.store).await?;
         let (store, sources, now) = (&self.store, &self.search.sources, self.store.now());
         let mut peers = self.search.sources_where(|it| it.peer.is_some() && it.is_reachable(now));
         peers.retain(|&number| number <= self.search.members);
@@ -293,12 +297,12 @@ impl<S: Sources> History<S> {
         // No peer is really asked about an unscheduled slot.
         self.search.doubts_contact &= store.leader(slot).is_none();
         // The node may have been away while it waited for that answer.
-        Self::check_word(store).await
+        Self::check_not_cut_off(store).await
     }
 
-    async fn check_word(store: &S) -> Result<(), S::Error> {
+    async fn check_not_cut_off(store: &S) -> Result<(), S::Error> {
         store.await_spares().await;
-        if store.has_no_word_of_cluster() { Err(store.cut_off()) } else { Ok(()) }
+        if store.is_cut_off_from_members() { Err(store.cut_off()) } else { Ok(()) }
     }
 }
 

@@ -6,12 +6,13 @@
 
 use std::time::Duration;
 
+use keelway_backoff::Backoff;
 use keelway_signature::PublicKey;
 
 use super::Listing;
 use crate::breadth::OVERLOAD_PATIENCE;
 use crate::shared::BUSY_PATIENCE;
-use crate::verdict::Word;
+use crate::verdict::PeerAnswer;
 use crate::{FIRST_PATIENCE, Miss};
 
 /// A peer that has cost this much time for nothing is asked only about slots that seem empty.
@@ -97,15 +98,17 @@ impl Source {
 
     /// For its next request. More tries of the same length would not help a peer that is slow.
     pub fn patience(&self) -> Duration {
-        let most = if self.is_busy { BUSY_PATIENCE } else { 2 * FIRST_PATIENCE };
-        FIRST_PATIENCE.saturating_mul(2u32.saturating_pow(self.misses)).min(most)
+        let longest = if self.is_busy { BUSY_PATIENCE } else { 2 * FIRST_PATIENCE };
+        Backoff { first: FIRST_PATIENCE, longest }.nth(self.misses)
     }
 
     /// What it has said of the slots that the call names as missing.
-    pub fn word(&self, now: Duration) -> Word {
+    pub fn answer(&self, now: Duration) -> PeerAnswer {
         match self.is_reachable(now) {
-            true => Word::Lacks { unreachable: (self.has_left_out || self.is_silent()).into() },
-            false => Word::Unreachable,
+            true => {
+                PeerAnswer::Lacks { unreachable: (self.has_left_out || self.is_silent()).into() }
+            }
+            false => PeerAnswer::Unreachable,
         }
     }
 

@@ -13,7 +13,7 @@ const MOST_AHEAD: usize = 16;
 const QUICK_BLOCK: Duration = Duration::from_secs(2);
 /// A holder that has held nothing up gets this long for a version, though others have spent the slot's time.
 const OWN_TRY: Duration = Duration::from_secs(1);
-/// After a vain wait for a busy lister, others get no extra time for so many times as long. Otherwise
+/// After a fruitless wait for a busy lister, others get no extra time for so many times as long. Otherwise
 /// liars could take turns, and hold the call for as long as they like.
 const DOUBT_PER_WAIT: u32 = 4;
 

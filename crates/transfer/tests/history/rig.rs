@@ -77,7 +77,7 @@ pub struct Cluster {
     pub seats: Seats,
     /// Every peer that holds blocks or trickles lists these too.
     pub false_links: Vec<FarLink>,
-    pub has_no_word_of_cluster: bool,
+    pub is_cut_off_from_members: bool,
     pub is_downstream: bool,
     pub calls: AtomicUsize,
     /// The calls that were paced.
@@ -123,8 +123,8 @@ impl Sources for &Cluster {
 
     fn cut_off(&self) {}
 
-    fn has_no_word_of_cluster(&self) -> bool {
-        self.has_no_word_of_cluster
+    fn is_cut_off_from_members(&self) -> bool {
+        self.is_cut_off_from_members
     }
 
     fn is_downstream(&self) -> bool {

@@ -96,7 +96,7 @@ async fn looking_again_asks_each_peer_once_for_many_runs_and_reads_no_other_bloc
 async fn a_spare_whose_primary_is_cut_off_gives_its_blocks_and_passes_over_nothing() {
     let held = chain((1..100).filter(|slot| slot % 10 > 0));
     let mut cluster = Cluster::new(Blocks::new(), [Peer::Holds(held.clone())]);
-    cluster.has_no_word_of_cluster = true;
+    cluster.is_cut_off_from_members = true;
     assert_eq!(cluster.history(1..10).await, given(&held, 1..10));
     assert_eq!(cluster.try_history(1..30).await, (given(&held, 1..10), Err(())));
     assert_eq!(cluster.try_history(200..210).await, (vec![], Err(())));

@@ -1,9 +1,9 @@
-//! The decoders of the peer protocol, of probes, of testimony and of a stored takeover.
+//! The decoders of the peer protocol, of probes, of monitors' messages and of a stored takeover.
 #![no_main]
 
 use keelway_peers::net::{Greeting, Takeover};
 use keelway_peers::{Call, Message, Reply};
-use keelway_relay::{Probe, Testimony};
+use keelway_relay::{MonitorMessage, Probe};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(call) = Call::decode(bytes) {
@@ -22,8 +22,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     for kind in [b"keelway+", b"keelway="] {
         let datagram = [kind, bytes, &[0; 8]].concat();
-        if let Some(testimony) = Testimony::parse(&datagram) {
-            assert_eq!(testimony.seal(&[0; 16])[..8 + bytes.len()], datagram[..8 + bytes.len()]);
+        if let Some(report) = MonitorMessage::parse(&datagram) {
+            assert_eq!(report.seal(&[0; 16])[..8 + bytes.len()], datagram[..8 + bytes.len()]);
         }
     }
     if let Some(reply) = Reply::decode(bytes) {

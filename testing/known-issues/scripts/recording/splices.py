@@ -1,5 +1,5 @@
 """The blocks that a node may complete from two versions under Solana's rules.
-Their roots follow docs/internals/wire-format.md.
+Their roots follow docs/wire-format.md.
 """
 
 import hashlib

@@ -1,4 +1,4 @@
-"""Keys, sets and blocks, made after docs/internals/wire-format.md."""
+"""Keys, sets and blocks, made after docs/wire-format.md."""
 
 import collections
 import functools
@@ -54,7 +54,7 @@ Set = collections.namedtuple("Set", "start end root chained sha size fragments")
 
 
 def make_set(key, slot, k, start, chained, offset, last, rng, ends_batch=False):
-    """One k:k set, after docs/internals/wire-format.md."""
+    """One k:k set, after docs/wire-format.md."""
     height = (2 * k - 1).bit_length()
     room = 1083 - 20 * height
     payload, end_flags = rng.randbytes(k * room), 0xC0 if last else 0x40 * ends_batch

@@ -28,7 +28,7 @@ pub fn check(
             "check that RPC; the node keeps asking it",
         ),
         Err(error) => {
-            Finding::fail("rpc", format!("{url}: {error}"), "mend that RPC, or name another")
+            Finding::fail("rpc", format!("{url}: {error}"), "correct that RPC, or name another")
         }
     };
     Ok(settings.rpc.iter().zip(outcomes).map(judge).collect())

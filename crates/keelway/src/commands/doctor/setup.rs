@@ -190,7 +190,7 @@ fn peers(path: &Path, identity: Option<PublicKey>, settings: &Settings) -> Findi
             if address.ip().is_unspecified() { "IP".into() } else { address.ip().to_string() };
         let line = format!("{identity} {host}:{} STAKE", address.port());
         let fix = format!(
-            "add `{line}` to {} on every node, or set primary to make this node a spare",
+            "check that identity names the right keypair file; for a new member, add `{line}` to {} on every node; for a spare, set primary",
             path.display()
         );
         return Finding::fail("peers", "this node is not in the list, so no peer serves it", fix);

@@ -3,23 +3,25 @@
 use std::cell::OnceCell;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use keelway_epochs::{EPOCH_FOLDER, Epochs};
 use keelway_fragment::Schedule;
 use keelway_ledger::LOG_FOLDER;
 use keelway_log::{LogError, LogReader, RealDisk};
+use keelway_node::settings::Rotation;
 use keelway_node::{Settings, load_schedule};
 use keelway_types::{Seats, SlotTiming};
 
 #[derive(clap::Args)]
 pub struct FolderArgs {
-    /// The node's config file, for its data folder and schedule; flags win
+    /// The node's config file, which names its data folder and its leaders. Flags override it
     #[arg(long, value_name = "FILE", required_unless_present = "data_dir")]
     config: Option<PathBuf>,
     /// The node's data folder
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// A leader schedule, or a folder of them; may be given several times
+    /// A leader schedule, or a folder of them. May be repeated
     #[arg(long, value_name = "FILE")]
     schedule: Vec<PathBuf>,
 }
@@ -30,6 +32,7 @@ pub struct Folder {
     genesis_unix_ms: Option<u64>,
     timing: SlotTiming,
     schedule_files: Vec<PathBuf>,
+    rotation: Option<Rotation>,
     epochs: OnceCell<Epochs>,
 }
 
@@ -47,6 +50,7 @@ impl FolderArgs {
             data_dir,
             genesis_unix_ms: Some(settings.genesis_unix_ms).filter(|&genesis| genesis > 0),
             timing,
+            rotation: Rotation::new(&settings.rotation),
             epochs: OnceCell::new(),
             schedule_files: if self.schedule.is_empty() {
                 settings.schedule
@@ -62,6 +66,13 @@ impl Folder {
     pub fn start_unix_us(&self, slot: u64) -> Option<u64> {
         let genesis_us = u128::from(self.genesis_unix_ms?) * 1000;
         (genesis_us + self.epochs().timing(&self.timing).start_of(slot).as_micros()).try_into().ok()
+    }
+
+    /// The current slot by the clock, or 0 if the config has no genesis.
+    pub fn slot_now(&self) -> u64 {
+        let genesis = self.genesis_unix_ms.map(|it| UNIX_EPOCH + Duration::from_millis(it));
+        let age = genesis.and_then(|it| it.elapsed().ok()).unwrap_or_default();
+        self.epochs().timing(&self.timing).slot_at(age)
     }
 
     /// The seats around `slot`, as far as the config and the stored epochs tell.
@@ -86,9 +97,11 @@ impl Folder {
         folder.parent().filter(|_| is_set_aside).unwrap_or(&self.data_dir).to_owned()
     }
 
-    /// The leaders of the named files and the stored epochs.
-    pub fn schedule(&self) -> anyhow::Result<Schedule> {
-        Ok(self.epochs().leaders_of_log().corrected_by(&load_schedule(&self.schedule_files)?))
+    /// The leaders of the named files and the stored epochs, and those of `rotation` around `slot`.
+    pub fn schedule(&self, slot: u64) -> anyhow::Result<Schedule> {
+        let rotated = self.rotation.as_ref().and_then(|it| it.around(slot, &Schedule::default()));
+        let stored = rotated.unwrap_or_default().corrected_by(&self.epochs().leaders_of_log());
+        Ok(stored.corrected_by(&load_schedule(&self.schedule_files)?))
     }
 
     pub fn read(&self, subfolder: &str) -> Result<LogReader, LogError> {

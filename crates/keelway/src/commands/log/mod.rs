@@ -16,9 +16,9 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Check every record down to its signature, and exit 1 on damage. A node may be running
+    /// Check every checksum and signature in the log, and exit with 1 if it is damaged. The node may be running
     Verify(FolderArgs),
-    /// Set a stopped node's log aside, after a chain restart or damage. Nothing is deleted
+    /// Move a stopped node's log aside, so that the node starts with an empty log. Nothing is deleted
     Reset(FolderArgs),
 }
 

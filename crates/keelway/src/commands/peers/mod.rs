@@ -52,16 +52,16 @@ struct Import {
     /// Use a member's `tvu` address instead, where getClusterNodes gives one
     #[arg(long)]
     tvu: bool,
-    /// Keep this list's stakes before and after --from-slot, its planned rotations, its lines of stake 0, its ports and uploads, and addresses that gossip lacks
+    /// Add the imported stakes to this list. Its other stakes, ports, uploads and planned key rotations are kept, as are addresses that gossip lacks
     #[arg(long, value_name = "LIST", requires = "from_slot")]
     update: Option<PathBuf>,
-    /// The first slot with the imported stakes
+    /// The slot from which the imported stakes apply
     #[arg(long, value_name = "SLOT", requires = "update")]
     from_slot: Option<u64>,
-    /// An epoch's length and first slot, such as 8192@16384 [default: Solana's 432,000 slots, if an import is at the start of such an epoch]
+    /// An epoch's length and first slot, such as 8192@16384 [default: Solana's epochs of 432,000 slots, if this import or an earlier one begins such an epoch]
     #[arg(long, value_name = "SLOTS@FIRST", requires = "update")]
     epochs: Option<Epochs>,
-    /// Replace this file with the list, in place of printing it
+    /// Write the list to this file instead of printing it
     #[arg(long, value_name = "LIST")]
     out: Option<PathBuf>,
 }

@@ -37,23 +37,23 @@ const READS_AHEAD: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A pcap or pcapng file, plain or gzipped; /dev/stdin reads a pipe
+    /// A pcap or pcapng file, plain or gzipped. Use /dev/stdin to read a pipe
     capture: PathBuf,
     #[command(flatten)]
     chain: ChainArgs,
-    /// Folder for the log; a later run on it goes on from there
+    /// The folder for the log. A later run with the same folder continues that log
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
-    /// Folder for SLOT.block files; made if missing
+    /// The folder for the SLOT.block files. It is created if necessary
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// Most disk that the log may take; the oldest part goes first. The default is 16GiB, and a larger log is then refused
+    /// The most disk space that the log may use. Without this flag the limit is 16GiB, and an existing log that is larger is refused
     #[arg(long, value_name = "SIZE")]
     log_limit: Option<Size>,
-    /// How blocks are judged: keelway or solana
+    /// The rules for valid blocks
     #[arg(long, value_name = "NAME", default_value_t)]
     rules: Rules,
-    /// Print one JSON object a line
+    /// Print one JSON object on each line
     #[arg(long)]
     json: bool,
 }
@@ -109,7 +109,7 @@ impl Replay {
         let mut ledger =
             Ledger::start_at(disk, settings, Window::EVERYTHING, &schedule, Now::default())?;
         // After a crash a replay reads every set again, and it has no peers to mend one.
-        ledger.write_witnesses(keelway_log::Syncs::Two);
+        ledger.write_commit_copies(keelway_log::Syncs::Two);
         let opening = ledger.commit(Now::default())?;
         let style = if args.json { Style::Json } else { Style::Human };
 
@@ -182,7 +182,7 @@ impl Replay {
     }
 }
 
-/// The log may be a node's, with a far higher limit. Only the user's own word may cut that down.
+/// The log may be a node's, with a far higher limit. Only the user's own flag may cut that down.
 fn log_limit(args: &Args, disk: &dyn Disk) -> anyhow::Result<Size> {
     if let Some(limit) = args.log_limit {
         return Ok(limit);

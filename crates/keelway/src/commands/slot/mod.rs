@@ -27,7 +27,7 @@ pub struct Args {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
-    /// Print only this kind of conflict's line, for `keelway proof verify`
+    /// Print only the proof of the slot's conflict of this kind, for `keelway proof verify`
     #[arg(long, value_name = "KIND", conflicts_with = "json")]
     proof: Option<ConflictKind>,
 }
@@ -74,7 +74,7 @@ impl Report {
 
 pub fn run(Args { slot, folder, json, proof }: Args) -> anyhow::Result<ExitCode> {
     let folder = folder.load()?;
-    let scheduled = folder.schedule()?.leader(slot).copied();
+    let scheduled = folder.schedule(slot)?.leader(slot).copied();
     let log = folder.read(LOG_FOLDER)?;
     let summaries = folder.read(SUMMARY_FOLDER);
     let stored = match summaries.is_ok_and(|it| it.chain_version() != log.chain_version()) {

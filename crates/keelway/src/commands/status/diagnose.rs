@@ -1,5 +1,6 @@
 //! Names what keeps a node from delivering blocks.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use keelway_client::NodeStatus;
@@ -12,6 +13,8 @@ use crate::commands::findings::{self, Finding};
 use crate::commands::units::span;
 
 const CONSUMER_LAG: Duration = Duration::from_secs(5);
+/// Peers switch to a new node within 2 s, so a start is not worth a warning.
+const JOINING_TIME: Duration = Duration::from_secs(10);
 const PEERS_NAMED: usize = 3;
 
 pub fn findings(interval: &Interval) -> Vec<Finding> {
@@ -44,7 +47,7 @@ fn of_the_node(interval: &Interval) -> Vec<Finding> {
         return vec![Finding::fail(
             "no_tip",
             "no RPC has given a tip, so no slot is taken",
-            "mend an RPC",
+            "name an RPC that works",
         )];
     }
     if tip == 0 && status.observing.is_some_and(|it| it.tip_from_upstream) {
@@ -89,6 +92,7 @@ fn of_the_node(interval: &Interval) -> Vec<Finding> {
         reload_refused(status),
         status.epoch_faults.first().map(findings::bad_epoch),
         other_stakes(status),
+        not_member(status),
         stands_in(status),
         uncalled(status),
         spare_unreached(status),
@@ -103,13 +107,14 @@ fn of_the_node(interval: &Interval) -> Vec<Finding> {
 }
 
 fn not_ready(status: &NodeStatus) -> Option<Finding> {
+    let is_other_chain = status.not_ready_reason.contains("another chain");
     let fix = if status.not_ready_reason.contains("no longer leads") {
         "have the service start after the mount, with RequiresMountsFor"
     } else if status.not_ready_reason.contains("--cold-start") {
-        "start the silent members, or mend the way to them; only if none of them has newer blocks, restart with `keelway run --cold-start`"
+        "start the silent members, or restore the network to them; only if none of them has newer blocks, restart with `keelway run --cold-start`"
     } else if status.not_ready_reason.contains("--trust-own-tip") {
         "check the host or RPC that sets the tip; only if the chain has halted, restart with `keelway run --trust-own-tip`"
-    } else if ["RPC", "another chain"].iter().any(|it| status.not_ready_reason.contains(it)) {
+    } else if status.not_ready_reason.contains("RPC") || is_other_chain && !status.rpcs.is_empty() {
         "see the finding `rpc`"
     } else if status.not_ready_reason.starts_with("its upstream has the rules") {
         "restart the node, which then takes them; or set `rules`"
@@ -118,8 +123,10 @@ fn not_ready(status: &NodeStatus) -> Option<Finding> {
         return None;
     } else if findings::is_observer(status) {
         findings::upstream_fix(status)
+    } else if is_other_chain {
+        "compare the row `chain` with a peer's; if the versions differ, correct chain-version and run `keelway log reset`"
     } else if is_spare(status) {
-        "check that the primary runs and has this key in `spares`; if it is dead, run `keelway set-identity --force`"
+        "check that the primary runs and has this key in `spares`; if it is dead, run `keelway set-identity`"
     } else {
         "wait; if it lasts, check that the peers' TCP ports are open, and the peer list if there is one"
     };
@@ -130,7 +137,10 @@ fn stall(status: &NodeStatus) -> Option<Finding> {
     let log = status.log.filter(|log| log.disk_stalled)?;
     let (name, fix) = match log.write_hangs {
         true => ("disk_hangs", "check that disk, and `dmesg`; the node goes on by itself"),
-        false => ("disk_full", "free room, or descriptors; the node goes on by itself"),
+        false => (
+            "disk_full",
+            "free some disk space, or raise the limit on open files if that is the cause; the node goes on by itself",
+        ),
     };
     Some(Finding::fail(name, format!("nothing is being logged: {}", status.stall_reason), fix))
 }
@@ -203,7 +213,7 @@ fn repairs(interval: &Interval) -> Option<Finding> {
 }
 
 fn reload_refused(status: &NodeStatus) -> Option<Finding> {
-    let fix = "mend the file and run `keelway reload`; the `turn` row says if a restart is safe";
+    let fix = "correct the file and run `keelway reload`; the `turn` row says if a restart is safe";
     (!status.reload_refusal.is_empty())
         .then(|| Finding::warn("reload_refused", &status.reload_refusal, fix))
 }
@@ -214,6 +224,21 @@ fn other_stakes(status: &NodeStatus) -> Option<Finding> {
     let detail = format!("{} peers have other stakes or uploads, such as {named}", peers.len());
     let fix = "compare `stakes` with theirs, and give both the same epoch; `--json` names them all";
     (!peers.is_empty()).then(|| Finding::warn("other_stakes", detail, fix))
+}
+
+/// Blocks may still come, at the listed address, so no other finding would show this.
+fn not_member(status: &NodeStatus) -> Option<Finding> {
+    let is_settled = status.ready && Duration::from_millis(status.uptime_ms) > JOINING_TIME;
+    let has_peers = status.peers.as_ref()?.connected > 0;
+    let detail = "peers answer, but have not accepted this node as the member, so its validator may not lead";
+    let member = status.member.as_ref()?;
+    let mut fix = "if it lasts, check that peers can reach this node over TCP at `advertise`, or else at `listen`".to_string();
+    // The row `role` has the address that the peers know, which may be another.
+    if member.announced_address.parse().is_ok_and(|at: SocketAddr| !at.ip().is_unspecified()) {
+        fix += &format!("; it announces {}", member.announced_address);
+    }
+    (is_settled && has_peers && member.role == "joining")
+        .then(|| Finding::warn("not_member", detail, fix))
 }
 
 fn stands_in(status: &NodeStatus) -> Option<Finding> {

@@ -15,7 +15,7 @@ pub fn finding(interval: &Interval) -> Option<Finding> {
         (rise(|it| it.packets), rise(|it| it.errors), rise(|it| it.dropped));
     if lost * LOST_ONE_IN > sent + lost {
         let detail = format!("{}% of relayed datagrams did not leave", lost * 100 / (sent + lost));
-        let fix = "check the routes to peers; if the uplink is full, list its true rate as upload=";
+        let fix = "check the routes to peers, and that the firewall lets UDP out; if the uplink is full, list its true rate as upload=";
         return Some(Finding::warn("duty", detail, fix));
     }
     if dropped > 0 {
@@ -47,6 +47,7 @@ mod tests {
         let fine = RelayStatus { packets: 240, errors: 1, ..RelayStatus::default() };
         assert_eq!(said(fine), "");
         assert!(said(RelayStatus { errors: 760, ..fine }).contains("76%"));
+        assert!(said(RelayStatus { errors: 760, ..fine }).contains("firewall"));
         assert!(said(RelayStatus { dropped: 3, ..fine }).contains("3 fragments"));
         assert!(said(RelayStatus { duty_bits_per_s: 1, ..fine }).contains("listed upload"));
     }

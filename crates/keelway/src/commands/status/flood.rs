@@ -29,7 +29,7 @@ pub fn filter_lack(filter: &FilterStatus) -> (String, &'static str) {
         "off" => ("`kernel-filter` is off".into(), "set kernel-filter = \"auto\""),
         _ => (
             format!("the kernel refuses it: {}", filter.error),
-            "use Linux 5.12 or later, with eBPF",
+            "use Linux 5.12 or later (5.18 on ARM), with eBPF",
         ),
     }
 }

@@ -40,10 +40,10 @@ const ANSWER_TIME_LIMIT: Duration = Duration::from_secs(3);
 pub struct Args {
     #[command(flatten)]
     node: NodeArgs,
-    /// Go on once a second until Ctrl-C; a terminal gets a live view of the newest slots
+    /// Repeat once a second until Ctrl-C. In a terminal, show a live view of the newest slots
     #[arg(long, short)]
     watch: bool,
-    /// Print one JSON object for each view
+    /// Print each status as one JSON object
     #[arg(long)]
     json: bool,
 }

@@ -22,7 +22,7 @@ fn disagreement(status: &NodeStatus) -> Option<Finding> {
         "for the epoch at slot {epoch}, the leaders in force are disputed by {these}, and not by {}",
         if others.is_empty() { "any other RPC" } else { &others }
     );
-    let fix = "mend the RPC that is wrong, or take it out of `rpc` and restart; the node goes by most, or by the first in a tie";
+    let fix = "correct the RPC that is wrong, or take it out of `rpc` and restart; the node goes by most, or by the first in a tie";
     Some(Finding::fail("rpcs_disagree", detail, fix))
 }
 

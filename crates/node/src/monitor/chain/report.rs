@@ -31,9 +31,9 @@ pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatu
         hole.is_some_and(|slot| host.root.is_some() || followed.is_some_and(|it| it <= slot));
     let missing_ancestor = hole.filter(|_| is_inside || is_asked_for);
     let is_told_tip = core.settings.takes_tip_from_rpc() || core.settings.takes_tip_from_upstream();
-    let is_one_keys_word = hole.is_some_and(|slot| chain.is_one_keys_word(slot, &schedule));
+    let rests_on_one_key = hole.is_some_and(|slot| chain.rests_on_one_key(slot, &schedule));
     let ancestor_needed =
-        (is_asked_for || is_inside && host.tip.is_some() && !is_told_tip) && !is_one_keys_word;
+        (is_asked_for || is_inside && host.tip.is_some() && !is_told_tip) && !rests_on_one_key;
     // The repair of earlier slots is this node's catching up, and no leader's trouble.
     let outcomes =
         Vec::from_iter(chain.outcomes.range(first_live..).map(|(&slot, &it)| (slot, it)));

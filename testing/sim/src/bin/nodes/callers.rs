@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use crate::consumers::accept_refusal;
 use crate::os;
+use crate::scenario::{Role, Source};
 use crate::world::{World, fail, scenario, trace, world};
 
 /// The mean pause between two calls.
@@ -63,10 +64,39 @@ fn was_in_reach(world: &World, index: usize, peer: usize, asked: Duration) -> bo
         && !scenario().has_failed_reads(peer, asked)
 }
 
+/// Whether the caller is a spare or an observer that may still be asking node 0, whose place `peer` has just taken.
+fn may_ask_old_primary(world: &World, index: usize, peer: usize, asked: Duration) -> bool {
+    let is_downstream = index != 0 && !world.places.contains(&index);
+    let is_recent = world.taken_over_at.is_some_and(|at| asked < at + REACH_TIME);
+    is_downstream && is_recent && peer == world.places[0]
+}
+
+/// Tells the slots whose blocks the node can't check. Call it before the question is asked. The simulator knows
+/// which leaders a host has given, but not which have come from an RPC or an upstream so far.
+fn lacks_leader(node: &NodeHandle, index: usize) -> impl Fn(u64) -> bool + use<> {
+    let is_told = matches!(scenario().source, Source::Rpcs(_))
+        || matches!(scenario().roles[index], Role::Observer { .. });
+    let schedule = is_told.then(|| node.status().schedule.unwrap_or_default());
+    let known = schedule.map(|it| it.first_slot..=it.last_slot);
+    let asked = os::now();
+    move |slot| {
+        let world = world();
+        slot < world.knows_leaders_from(index)
+            || known.as_ref().is_some_and(|it| !it.contains(&slot))
+                && !world.has_held(index, slot, asked)
+    }
+}
+
 /// A denial that counts no peer as unreachable speaks for all of them, and any other for those in reach.
 fn check_denial(index: usize, slot: u64, asked: Duration, speaks_for_all: bool, words: &str) {
     let world = &*world();
-    let is_spoken_for = |&peer: &usize| speaks_for_all || was_in_reach(world, index, peer, asked);
+    let speaks_for_all = speaks_for_all && !world.may_miss_members(index);
+    let old_primary_holds_it = world.has_held(0, slot, asked);
+    let is_spoken_for = |&peer: &usize| {
+        speaks_for_all
+            || was_in_reach(world, index, peer, asked)
+                && (old_primary_holds_it || !may_ask_old_primary(world, index, peer, asked))
+    };
     let mut nodes = world.sources_of(index).into_iter().filter(is_spoken_for).chain([index]);
     if let Some(holder) = nodes.find(|&node| world.has_held(node, slot, asked)) {
         let asked = asked.as_secs_f64();
@@ -93,10 +123,12 @@ fn out_of_order(given: &[u64]) -> Vec<u64> {
 async fn fetch(node: &NodeHandle, index: usize, slot: u64) -> Result<(), Refusal> {
     let (id, asked) = (world().signed[&slot].id().expect("it is honest"), os::now());
     trace(format_args!("fetches block {slot}"));
+    let lacks_leader = lacks_leader(node, index);
     match node.fetch_block(slot, id).await {
         Ok(fetched) if fetched.block.id == id[..] => check_block(&fetched),
         Ok(_) => fail(format_args!("a fetch of block {slot} gave another")),
         Err(Refusal::NotFound(_)) if slot < world().knows_leaders_from(index) => {}
+        Err(Refusal::NotFound(it)) if it.why.contains("unscheduled") && lacks_leader(slot) => {}
         Err(Refusal::NotFound(why)) => {
             world().count("fetches denied");
             check_denial(index, slot, asked, why.unreachable_peers == 0, &format!("says {why:?}"));
@@ -112,6 +144,7 @@ async fn history(
     slots: RangeInclusive<u64>,
 ) -> Result<(), Refusal> {
     trace(format_args!("asks for the history of {slots:?}"));
+    let lacks_leader = lacks_leader(node, index);
     let (mut history, asked) = (node.history(*slots.start(), *slots.end())?, os::now());
     let (mut given, mut ids, mut gaps) = (Vec::new(), BTreeSet::new(), Vec::new());
     while let Some(item) = history.next().await? {
@@ -132,8 +165,7 @@ async fn history(
         match gaps.iter().find(|gap| (gap.first_slot..=gap.last_slot).contains(&slot)) {
             Some(gap)
                 if gap.reason == "damaged_log" && scenario().has_failed_reads(index, asked) => {}
-            Some(gap)
-                if gap.reason == "unscheduled" && slot < world().knows_leaders_from(index) => {}
+            Some(gap) if gap.reason == "unscheduled" && lacks_leader(slot) => {}
             Some(gap) => {
                 let words = format!(
                     "names a gap: {}, with {} unreachable",

@@ -15,7 +15,7 @@ use crate::scenario::{OUTSIDE, STORM, Scenario};
 use crate::world::{World, scenario, trace, world};
 use crate::{host, os};
 
-#[derive(Clone, Copy, Debug, PartialEq, IntoStaticStr, VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq, IntoStaticStr, VariantArray, clap::ValueEnum)]
 pub enum Kind {
     /// The node is not started before the fault's end.
     LateStart,
@@ -110,6 +110,13 @@ impl Fault {
     /// Whether it has this node down now.
     pub fn keeps_down(&self, node: usize) -> bool {
         self.stops_nodes() && self.victims.contains(&node) && self.time.contains(&os::now())
+    }
+
+    /// Whether it has taken this node's disk by now.
+    pub fn has_wiped(&self, node: usize) -> bool {
+        let is_due =
+            matches!(self.kind, Kind::Wipe | Kind::OldDisk) && self.time.start <= os::now();
+        is_due && self.victims.contains(&node)
     }
 
     /// A fault that meets the victims as they start again, in their links or in all their peers.

@@ -210,6 +210,7 @@ fn take_over(node: &NodeHandle, index: usize) {
     let is_caught_up = world().nodes[index].life().caught_up.is_some();
     if is_caught_up {
         world().places[0] = index;
+        world().taken_over_at = Some(os::now());
         world().nodes[index].must_take_over = false;
         match node.force_identity(Arc::new(scenario().seed.identity(0))) {
             Ok(_) | Err(NodeError::TakeoverNotStored { .. }) => world().count("takeovers"),

@@ -43,6 +43,9 @@ struct Args {
     /// How many seeds
     #[arg(long, default_value_t = 100)]
     seeds: u64,
+    /// Take only seeds that have a fault of this kind. Repeat it to allow several kinds
+    #[arg(long)]
+    fault: Vec<faults::Kind>,
     /// Run each seed twice, and fail unless every turn of a thread and every packet is the same
     #[arg(long)]
     twice: bool,
@@ -103,7 +106,12 @@ fn main() -> ExitCode {
         println!("{:#?}", Scenario::new(args.first, args.proposers));
     }
     os::fix_addresses_of_children();
-    let outcomes = (args.first..args.first + args.seeds).par_bridge().map(|seed| {
+    let is_wanted = |&seed: &u64| {
+        let faults = Scenario::new(seed, args.proposers).faults;
+        args.fault.is_empty() || faults.iter().any(|it| args.fault.contains(&it.kind))
+    };
+    let seeds = (args.first..).filter(is_wanted).take(args.seeds as usize);
+    let outcomes = seeds.par_bridge().map(|seed| {
         let failed = |error| {
             eprintln!("seed {seed} failed: {error:#}");
             (Tally::default(), 1)

@@ -27,8 +27,11 @@ pub async fn watch(node: NodeHandle, index: usize) {
             fail("it is ready, though it has long reached no peer");
         }
         if look % LOOKS_PER_STATUS == 0 {
-            let role = node.status().member.unwrap_or_default().role;
-            world().nodes[index].life().role = role;
+            let status = node.status();
+            let state = &mut world().nodes[index];
+            state.life().role = status.member.unwrap_or_default().role;
+            let known = status.peers.unwrap_or_default().listed as usize + 1;
+            state.holdings.has_met_all |= known >= scenario().members;
         }
         if world().nodes[index].life().unready != unready {
             trace(unready.as_ref().map_or("ready".into(), |why| format!("not ready: {why}")));
@@ -113,7 +116,9 @@ fn is_owed_to_starter(
                 life.caught_up.is_some_and(|at| at <= began)
                     && life.ended.is_none_or(|at| at > ready_at)
             };
-            holders += usize::from(lives.any(serves_throughout));
+            let is_known =
+                !world.may_miss_members(index) || world.are_linked_since(index, peer, began);
+            holders += usize::from(is_known && lives.any(serves_throughout));
         } else if lives.any(|life| life.caught_up.is_some_and(|at| at < ready_at - POLL)) {
             return false;
         }

@@ -16,6 +16,11 @@ use crate::{leaders, liar, os, rpc};
 const RECOVERY: Duration = Duration::from_secs(60);
 /// That includes so many blocks which are signed once all nodes are ready.
 const CALM_BLOCKS: usize = 8;
+/// Those get this long, even if the last node is ready only just in time.
+const CALM_TIME: Duration = Duration::from_secs(5);
+/// A slot's timer stands still while its node is cut off. So once all are ready, a `gap` may take a window's
+/// length and this.
+const GAP_PAST_WINDOW: Duration = Duration::from_millis(2500);
 const STOP_TIME: Duration = Duration::from_secs(5);
 const SLOW_FOLLOWER_TIME: Duration = Duration::from_secs(60);
 
@@ -89,6 +94,8 @@ async fn storm_and_calm() {
     let deadline = STORM + RECOVERY;
     until(deadline, all_ready).await;
     let calm_from = scenario.tip();
+    let gaps_due = deadline.max(os::now() + scenario.window_behind + GAP_PAST_WINDOW);
+    let deadline = deadline.max(os::now() + CALM_TIME);
     let last_owed = until(deadline, |world| {
         let mut calm = world.honest_blocks().filter(|&slot| slot > calm_from);
         calm.nth(CALM_BLOCKS - 1).ok_or_else(|| "the leaders sign no blocks".into())
@@ -100,6 +107,8 @@ async fn storm_and_calm() {
         (0..world.nodes.len()).try_for_each(|node| has_all(world, node, calm_from..=last_owed))
     })
     .await;
+    until(gaps_due, |world| (0..world.nodes.len()).try_for_each(|node| has_no_hole(world, node)))
+        .await;
 
     if scenario.slow_follower.is_some() {
         world().nodes[0].must_follow_slowly = true;
@@ -158,9 +167,8 @@ fn has_all(world: &World, node: usize, calm: std::ops::RangeInclusive<u64>) -> R
         slot >= world.knows_leaders_from(node) && sources.iter().any(|&source| holds(source, slot))
     };
     let (events, followed) = (&state.consumers.events, &state.consumers.followed);
-    // What a small log misses, or trims unread, is left to History and to the search for ancestors.
     let is_small = scenario().small_log == Some(node);
-    let owed_from = if is_small { u64::MAX } else { state.holdings.owed_from.unwrap_or(0) };
+    let owed_from = owed_from(world, node);
     for slot in world.honest_blocks().take_while(|slot| slot <= calm.end()) {
         if holds(node, slot) || (is_small && slot > *calm.start()) {
             require(followed.has_block_in(slot), || {
@@ -173,15 +181,29 @@ fn has_all(world: &World, node: usize, calm: std::ops::RangeInclusive<u64>) -> R
             require(!is_owed, || format!("node {node} never gets block {slot}"))?;
         }
     }
-    if let Some(slot) = events.holes(&world.chain).into_iter().find(|&slot| slot >= owed_from) {
-        return Err(format!(
-            "the subscriber of node {node} is never told of the ancestor in slot {slot}"
-        ));
-    }
     if let Some((slot, _)) =
         followed.missing_parents(&world.chain).find(|&(slot, _)| is_to_be_had(slot))
     {
         return Err(format!("the follower of node {node} never gets the ancestor in slot {slot}"));
     }
     Ok(())
+}
+
+/// What a small log misses, or trims unread, is left to History and to the search for ancestors.
+fn owed_from(world: &World, node: usize) -> u64 {
+    match scenario().small_log == Some(node) {
+        true => u64::MAX,
+        false => world.nodes[node].holdings.owed_from.unwrap_or(0),
+    }
+}
+
+/// Each ancestor of a block that the node's subscriber got has ended for it.
+fn has_no_hole(world: &World, node: usize) -> Result<(), String> {
+    let holes = world.nodes[node].consumers.events.holes(&world.chain);
+    match holes.into_iter().find(|&slot| slot >= owed_from(world, node)) {
+        Some(slot) => Err(format!(
+            "the subscriber of node {node} is never told of the ancestor in slot {slot}"
+        )),
+        None => Ok(()),
+    }
 }

@@ -24,6 +24,8 @@ pub struct World {
     pub nodes: Vec<NodeState>,
     /// For each member, the node that has its place.
     pub places: Vec<usize>,
+    /// When a spare took the place of node 0.
+    pub taken_over_at: Option<Duration>,
     pub rpcs: BTreeMap<usize, RpcState>,
     /// Until when each pair of machines, the lower first, has a fault on a link between them.
     pub link_trouble: BTreeMap<(usize, usize), Duration>,
@@ -39,6 +41,8 @@ pub struct Holdings {
     pub owed_from: Option<u64>,
     /// The tip at the first start on this disk. The host knows no earlier epoch.
     pub snapshot: Option<u64>,
+    /// It has known of every member, on this disk.
+    pub has_met_all: bool,
 }
 
 /// One process of a node.
@@ -116,13 +120,33 @@ impl World {
     /// The slot from which on the node has been given every leader. It can't check older blocks.
     pub fn knows_leaders_from(&self, node: usize) -> u64 {
         let scenario = scenario();
-        if !matches!(scenario.source, Source::ClockAndEpochs | Source::HostAndEpochs) {
+        if scenario.source == Source::ClockAndSchedule {
             return 0;
         }
         let is_observer = matches!(scenario.roles[node], Role::Observer { .. });
         let givers = self.sources_of(node).into_iter().filter(|_| is_observer).chain([node]);
         let snapshots = givers.map(|it| self.nodes[it].holdings.snapshot.unwrap_or(scenario.tip()));
-        scenario.epoch_of(snapshots.max().expect("there is one")).start
+        let snapshot = snapshots.max().expect("there is one");
+        let first = scenario.epoch_of(snapshot).start;
+        match scenario.source {
+            // It needs the leaders of its window, and also asks for the last epoch.
+            Source::Rpcs(_) => {
+                let tail = snapshot - scenario.slots_in(scenario.window_behind);
+                scenario.epoch_of(tail.min(first - 1)).start
+            }
+            _ => first,
+        }
+    }
+
+    /// Open bug 10320: whether the node's member may have begun a new cluster with others that have lost their disks too.
+    /// Without a list, they can't tell a member that is out of reach from a validator that runs no node.
+    pub fn may_miss_members(&self, node: usize) -> bool {
+        let scenario = scenario();
+        let has_lost_disk = |&it: &usize| scenario.faults.iter().any(|fault| fault.has_wiped(it));
+        let members = if self.places.contains(&node) { vec![node] } else { self.sources_of(node) };
+        scenario.joins_by_entrypoint
+            && self.places.iter().copied().filter(has_lost_disk).count() > 1
+            && members.iter().any(|it| has_lost_disk(it) && !self.nodes[*it].holdings.has_met_all)
     }
 
     /// The nodes that this one asks for blocks.
@@ -143,6 +167,7 @@ pub fn create(scenario: Scenario, traces: bool) {
             signed: BTreeMap::new(),
             nodes: scenario.roles.iter().map(|_| NodeState::default()).collect(),
             places: (0..scenario.members).collect(),
+            taken_over_at: None,
             rpcs: scenario.rpcs().map(|machine| (machine, RpcState::default())).collect(),
             link_trouble: BTreeMap::new(),
             counts: BTreeMap::new(),

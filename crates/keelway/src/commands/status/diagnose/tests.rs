@@ -140,6 +140,14 @@ fn an_unready_node_is_sent_to_its_peers() {
     assert!(serde_json::to_string(&finding).unwrap().contains("TCP ports"));
 }
 
+/// Bug 10400.
+#[test]
+fn a_node_without_an_rpc_whose_peers_have_another_chain_is_sent_to_its_chain_version() {
+    let not_ready_reason = "no peer can be reached: it has another chain version".into();
+    let finding = not_ready(&NodeStatus { ready: false, not_ready_reason, ..quiet() });
+    assert!(finding.unwrap().fix.unwrap().contains("chain-version"));
+}
+
 #[test]
 fn a_host_that_has_set_no_tip_is_the_only_cause_named() {
     let window = Some(Window { tip_from_host: true, ..Window::default() });
@@ -216,6 +224,45 @@ fn late_sets_and_other_stakes_are_named() {
         status.member.get_or_insert_default().differing_peers = vec!["a key".into()];
     };
     assert_eq!(names(&[HONEST], change), ["receiving", "much_repair", "other_stakes"]);
+}
+
+/// Bug 10402.
+#[test]
+fn a_node_that_gets_blocks_but_stays_joining_says_that_it_may_not_lead() {
+    let with = |role: &str, uptime_ms| {
+        names(&[HONEST], |status| {
+            block_of(TIP)(status);
+            (status.member.get_or_insert_default().role, status.uptime_ms) =
+                (role.into(), uptime_ms);
+        })
+    };
+    assert_eq!(with("joining", 60_000), ["receiving", "not_member"]);
+    assert_eq!(with("joining", 1000), ["receiving"]);
+    assert_eq!(with("member", 60_000), ["receiving"]);
+}
+
+/// Bug 10430. The row `role` has the address that the peers know, which may look right.
+#[test]
+fn a_node_that_stays_joining_names_the_address_that_it_announces() {
+    let fix = |announced: &str| {
+        let mut status = NodeStatus { uptime_ms: 60_000, ..quiet() };
+        let member = status.member.get_or_insert_default();
+        (member.role, member.announced_address) = ("joining".into(), announced.into());
+        not_member(&status).unwrap().fix.unwrap()
+    };
+    assert!(fix("192.0.2.99:8002").contains("192.0.2.99:8002"));
+    for unknown in ["0.0.0.0:8002", ""] {
+        assert!(fix(unknown).contains("at `advertise`, or else at `listen`"));
+    }
+}
+
+/// Bug 10432. `set-identity` itself asks for the flag in the one case that needs it.
+#[test]
+fn a_spare_is_not_told_to_force_a_failover() {
+    let mut status = NodeStatus { ready: false, ..quiet() };
+    status.member.get_or_insert_default().role = "spare".into();
+    let fix = not_ready(&status).unwrap().fix.unwrap();
+    assert!(fix.contains("set-identity") && !fix.contains("--force"), "{fix}");
 }
 
 #[test]

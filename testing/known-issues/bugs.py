@@ -28,6 +28,11 @@ class Test:
         return SCRIPTS / self.run.split()[0]
 
     @property
+    def limit(self) -> int:
+        """Seconds after which the script is taken to hang. A busy machine can treble its time."""
+        return 3 * self.seconds + 120
+
+    @property
     def options(self) -> list[str]:
         return self.run.split()[1:]
 

@@ -29,7 +29,9 @@ from bugs import Test
 JOBS_PER_CORE = 2
 GRACE_SECONDS = 1
 # Of a failed script's output, since CI keeps no files.
-SHOWN_CHARACTERS = 2000
+SHOWN_CHARACTERS = 12_000
+# A rig that is out of time gets this long to say where it waits.
+REPORT_SECONDS = 30
 # Errors that no race or slow machine causes. A wait that runs out gives None or False, and so can
 # end in a `TypeError` or `AttributeError` that names their types.
 SCRIPT_ERROR = re.compile(
@@ -65,11 +67,11 @@ class Job:
         pinned = ["taskset", "-c", ",".join(map(str, cores))]
         with self.log.open("w") as log:
             self.process = subprocess.Popen(
-                [*pinned, sys.executable, "-B", test.script, binary, *test.options],
+                [*pinned, sys.executable, "-Bu", test.script, binary, *test.options],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                env=os.environ | {"TMPDIR": self.folder.name},
+                env=os.environ | {"TMPDIR": self.folder.name, "KW_SECONDS": str(test.limit)},
                 start_new_session=True,
             )
 
@@ -166,7 +168,7 @@ def run_all(tests: list[Test], args: argparse.Namespace) -> Counter[Outcome]:
             time.sleep(0.2)
             for job in list(running):
                 has_exited = job.has_exited()
-                if has_exited or job.seconds > args.script_limit:
+                if has_exited or job.seconds > job.test.limit + REPORT_SECONDS:
                     stop([job])
                     running.remove(job)
                     too_slow = Outcome.of_broken(job.test), "too slow"
@@ -206,7 +208,6 @@ def main() -> int:
     add("--strict", action="store_true", help="also fail unless each open bug shows")
     add("-j", "--jobs", type=int, help="scripts at a time; the default is two for each core")
     add("--limit", type=int, default=3600, help="seconds for the whole run")
-    add("--script-limit", type=int, default=900, help="seconds for each script")
     add("--logs", type=Path, default=bugs.ROOT / "target/known-issues/logs")
     args = parser.parse_intermixed_args()
 

@@ -6,7 +6,7 @@ Exit 1 if the node is not ready within 25 s.
 
 import signal
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, until, within
 from rigs.chains import give, leaders
 from rigs.cluster import Consumer, main
 
@@ -27,13 +27,13 @@ async def case(net):
     consumer = None if CONTROL else Consumer(node)
     await blocks(3, everyone)
     if consumer:
-        assert await until(lambda: len(consumer.blocks) == 3, 10)
+        await until(lambda: len(consumer.blocks) == 3, 10)
         await consumer.stop()
     await blocks(25, everyone)
     await node.stop(signal.SIGTERM)
     await blocks(22, [holder])
     await node.start()
-    return not await until(node.ready, 25)
+    return not await within(node.ready, 25)
 
 
 main(case)

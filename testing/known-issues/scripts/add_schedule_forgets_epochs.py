@@ -46,7 +46,7 @@ async def case(net):
     )
     host = subprocess.Popen([HOST, config, str(1 - opt("control", 0))], stdout=subprocess.PIPE)
     assert host.stdout.readline() == b"done\n"
-    assert await until(node.ready, 40)
+    await until(node.ready, 40)
     history, fetch = (
         await node.command("history", 1000, 1000),
         await node.command("fetch", 1000, block.id),

@@ -35,7 +35,7 @@ async def case(net):
     first = await blocks(opt("before", 8), nodes)
     follower = None if CONTROL else Reader(node, "follow", "--from-slot", first[-1])
     for reader in filter(None, [tail, follower]):
-        assert await until(lambda it=reader: it.of(first[-1], "block"), 10)
+        await until(lambda it=reader: it.of(first[-1], "block"), 10)
     if is_cut:
         net.cut([node], [holder])
     else:
@@ -51,7 +51,7 @@ async def case(net):
     if not is_cut:
         await net.start([node])
     if follower:
-        assert await until(lambda: set(missed) <= {s for s, _ in follower.blocks()}, 40)
+        await until(lambda: set(missed) <= {s for s, _ in follower.blocks()}, 40)
         marked = {e["slot"] for e in follower.events if e.get("unlogged")}
         net.say(f"the follower has {spans(missed)}. Unlogged: {spans(marked)}")
         if opt("trace", 0):
@@ -61,7 +61,7 @@ async def case(net):
     await net.at(back_at + 20)
     start = ("--cursor", tail.events[-1]["cursor"]) if tail else ("--from-slot", back_at)
     back = Reader(node, "tail", *start)
-    assert await until(lambda: back.events or back.code is not None, 10)
+    await until(lambda: back.events or back.code is not None, 10)
     said = back.code and back.errors().splitlines()[-1]
     net.say(f"{now() - began:.1f} s after slot {back_at}, the tail's refusal:", said)
     return back.code

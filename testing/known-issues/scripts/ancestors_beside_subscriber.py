@@ -12,7 +12,7 @@ In the control no `tail` is run, or with how=away no follower.
 import asyncio
 import signal
 
-from rigs.basics import CONTROL, now, opt, sleep, spans, until
+from rigs.basics import CONTROL, now, opt, sleep, spans, until, within
 from rigs.chains import leaders
 from rigs.cluster import main
 from rigs.mock_peer import sign
@@ -39,7 +39,7 @@ async def case(net):
     tail = None if CONTROL and how != "away" else Reader(node, "tail")
     first = await blocks(3, nodes)
     if tail and how != "away":
-        assert await until(lambda: tail.of(first[-1], "block"), 5)
+        await until(lambda: tail.of(first[-1], "block"), 5)
         tail.process.send_signal(signal.SIGKILL if how == "absent" else signal.SIGSTOP)
     await blocks(0 if how == "away" else opt("behind", 30), nodes)
     await net.at(net.tip() + 2)
@@ -54,9 +54,9 @@ async def case(net):
         await net.start([node])
     net.heal()
     if how == "away":
-        assert await until(lambda: tail.of(missed[8], "block", "late"), 30)
+        await until(lambda: tail.of(missed[8], "block", "late"), 30)
         slot = net.tip() + 8
-        assert await until(lambda: any(e.get("slot", 0) > slot for e in tail.events[-9:]), 10)
+        await until(lambda: any(e.get("slot", 0) > slot for e in tail.events[-9:]), 10)
         tail.stop()
     began, lacking = now(), []
     if how == "away" and CONTROL:
@@ -67,13 +67,13 @@ async def case(net):
         def left():
             return set(missed) - {slot for slot, _ in follower.blocks()}
 
-        await until(lambda: not left(), 50)
+        await within(lambda: not left(), 50)
         lacking = left()
         net.say(f"after {now() - began:.1f} s, of {spans(missed)} it lacks {spans(lacking)}")
     if how != "away":
         return lacking or now() - began > 15
     back = Reader(node, "tail", "--cursor", tail.events[-1]["cursor"])
-    assert await until(lambda: back.events or back.code is not None, 10)
+    await until(lambda: back.events or back.code is not None, 10)
     net.say("the tail resumes:", back.code, back.errors()[-200:])
     return lacking or back.code
 

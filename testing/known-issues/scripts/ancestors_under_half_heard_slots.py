@@ -20,7 +20,7 @@ async def case(net):
         await net.at(slot)
         for one in net.block(slot, sets=2, k=4).sets[:heard]:
             net.send(one.fragments, [node])
-    assert await until(lambda: slot in user.blocks, 10)
+    await until(lambda: slot in user.blocks, 10)
     unnamed = set(net.signed) - set(user.blocks) - set(user.abandoned()) - user.gaps()
     net.say(f"ancestors without an event: {spans(unnamed)}")
     return unnamed

@@ -8,7 +8,7 @@ control=1: the link has no limit, or the queue is empty at the pause.
 import signal
 import subprocess
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, until, within
 from rigs.chains import leaders, send_next
 from rigs.cluster import Consumer, Node, light, listing, main
 
@@ -33,7 +33,7 @@ async def case(net):
         await member.stop(signal.SIGTERM)
     for _ in range(2 if PAUSES else 8):
         await send_next(net, [fed], 1, sets=20)
-        assert await until(lambda: net.head.slot in tail.blocks, 30)
+        await until(lambda: net.head.slot in tail.blocks, 30)
     if PAUSES:
         await until(lambda: not CONTROL or net.head.slot in behind.blocks, 30)
         member.pause()
@@ -42,7 +42,7 @@ async def case(net):
     else:
         net.throttle([lone], None if CONTROL else UPLOAD)
         await net.start([member])
-    has_all = await until(lambda: set(behind.blocks) == set(net.signed), 25)
+    has_all = await within(lambda: set(behind.blocks) == set(net.signed), 25)
     net.say(behind.account(net.signed))
     return not has_all
 

@@ -8,7 +8,7 @@ limit=1: the link is as fast as `upload` says.
 import signal
 import subprocess
 
-from rigs.basics import CONTROL, FIRST, SLOT_S, now, opt, sleep, until
+from rigs.basics import CONTROL, FIRST, SLOT_S, now, opt, sleep, until, within
 from rigs.blocks import flat
 from rigs.chains import chain, leaders, send
 from rigs.cluster import Consumer, Node, listing, main
@@ -30,7 +30,7 @@ async def case(net):
     await net.start([source, member, lone])
     tail, own, behind = Consumer(source), Consumer(member), Consumer(lone)
     send(net, first, [source, member])
-    assert await until(lambda: first.slot in behind.blocks, 30)
+    await until(lambda: first.slot in behind.blocks, 30)
     await member.stop(signal.SIGTERM)
     for block in blocks:
         await net.at(block.slot)
@@ -38,15 +38,15 @@ async def case(net):
         for at in range(0, len(packets), 200):
             net.send(packets[at : at + 200], [source])
             await sleep(0.002)
-    assert await until(lambda: set(owed) <= set(tail.blocks), 30), tail.account(owed)
+    assert await within(lambda: set(owed) <= set(tail.blocks), 30), tail.account(owed)
     chain(net, [source, member])
     if opt("limit", 0):
         net.throttle([lone], UPLOAD)
     await net.start([member])
-    assert await until(lambda: set(owed) <= set(own.blocks), 60)
+    await until(lambda: set(owed) <= set(own.blocks), 60)
     megabits = sum(len(it) for block in blocks for it in flat(block)) * 8 // 10**6
     net.say(f"the member has caught up on {megabits} Mbit;", behind.account(owed))
-    await until(lambda: set(owed) <= set(behind.blocks) or net.tip() > owed[-1] + WINDOW + 25, 200)
+    await within(lambda: set(owed) <= set(behind.blocks) or net.tip() > owed[-1] + WINDOW + 25, 200)
     came = [it for it in owed if it in behind.blocks]
     net.say("ages in s:", *(f"{behind.blocks[it]['at'] - net.start_of(it):.1f}" for it in came))
     net.say(behind.account(owed))

@@ -3,7 +3,7 @@ no new block.
 Exit 1 if it still says ready 25 s later. control=1: it has 60%.
 """
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.cluster import main
 from rigs.commands import report, why_not_ready
 from rigs.joining import Epochs, cluster
@@ -19,7 +19,7 @@ async def case(net):
     await sleep(3)
     stuck, set_tip = net.tip(), node.set_tip
     node.set_tip = lambda _: set_tip(stuck)
-    why = await until(lambda: why_not_ready(node), 32)
+    why = await within(lambda: why_not_ready(node), 32)
     net.say(why or "ready", "| it has", (await report(node))["blocks"], "of", len(net.signed))
     return not why
 

@@ -4,7 +4,7 @@ it nothing. Then its own network is down for 4 s
 control=1: the entrypoint stays, and another upstream dies.
 """
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.cluster import User, main, own_chain
 from rigs.commands import for_people
 from rigs.observers import Observer, account, lacking, plain, show
@@ -22,7 +22,7 @@ async def case(net):
     async def has(count):
         return (await for_people(observer, "status"))[1].count("of 8 stripes") == count
 
-    assert await until(lambda: has(4), 30), "it did not find all four"
+    assert await within(lambda: has(4), 30), "it did not find all four"
     first = net.tip() + 1
     user = User(observer, "--from-slot", first)
     await members[CONTROL].stop()
@@ -41,7 +41,7 @@ async def case(net):
     first = net.tip() + 1
     await sleep(5)
     last = net.tip() - 1
-    await until(lambda: not lacking(net, user, first, last), opt("wait", 60))
+    await within(lambda: not lacking(net, user, first, last), opt("wait", 60))
     net.say(account(net, user, first, last))
     await show(observer)
     return lacking(net, user, first, last)

@@ -10,7 +10,7 @@ conflict while the slot is open.
 Options: how=failover|fill
 """
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, until, within
 from rigs.blocks import Block, Key
 from rigs.chains import give
 from rigs.cluster import Consumer, Node, main
@@ -39,7 +39,7 @@ async def case(net):
         net.cut([b], [a, third])
     net.send(one.sets[0].fragments, [a])
     await give(net, other if is_fill else one, b)
-    assert await until(lambda: has(plain, "range"), 5)
+    await until(lambda: has(plain, "range"), 5)
     if not is_fill or control:
         net.send(other.sets[0].fragments[:1], [a])
     if is_fill:
@@ -48,18 +48,18 @@ async def case(net):
             await give(net, net.block(later, sets=1), *nodes)
         assert has(plain, "abandoned")
         net.heal()
-        assert await until(lambda: has(plain, "conflict"), 40)
+        await until(lambda: has(plain, "conflict"), 40)
         await sleep(2)
         # A fill may finish a block that it is fetching when it comes to the conflict.
         net.cut([b], [a, third])
         user = Consumer(a, "--from-slot", first, fill=True)
-        assert await until(lambda: has(user, "conflict"), 40)
+        await until(lambda: has(user, "conflict"), 40)
         net.heal()
     else:
-        assert await until(lambda: has(plain, "abandoned"), 5)
+        await until(lambda: has(plain, "abandoned"), 5)
         user = plain
         await user.move(b, forget=1 - control)
-    await until(lambda: has(user, "block"), 20)
+    await within(lambda: has(user, "block"), 20)
 
     def story(c):
         return [

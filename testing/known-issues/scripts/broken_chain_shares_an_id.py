@@ -3,7 +3,7 @@ Another gets the first set of the other version, and then the rest of the first.
 Both nodes gave their block under the same id. In the control, both get the same version.
 """
 
-from rigs.basics import CONTROL, FIRST, until
+from rigs.basics import CONTROL, FIRST, until, within
 from rigs.blocks import Block, Key
 from rigs.cluster import Consumer, Node, main
 
@@ -18,10 +18,10 @@ async def case(net):
         node = Node(net, name, tip="host", rules="solana")
         await node.start()
         await node.set_tip(FIRST)
-        assert await until(node.ready, 10)
+        await until(node.ready, 10)
         tail = Consumer(node, "--from-slot", FIRST)
         net.send([fragment for one in sets for fragment in one.fragments], [node])
-        assert await until(lambda tail=tail: slot in tail.blocks, 10), f"{name} gave no block"
+        assert await within(lambda tail=tail: slot in tail.blocks, 10), f"{name} gave no block"
         given.append((tail.blocks[slot]["id"], tail.blocks[slot]["sha256"]))
     net.say(f"ids and hashes: {given}")
     return (given[0][0] == given[1][0]) != (given[0][1] == given[1][1])

@@ -11,7 +11,7 @@ import asyncio
 import signal
 import subprocess
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.blocks import flat
 from rigs.cluster import Node, light, main
 
@@ -53,7 +53,7 @@ async def case(net):
     async def all_get_a_block():
         block = net.block(net.tip() + 1)
         await node.submit(flat(block))
-        return await until(
+        return await within(
             lambda: all(block.id in (net.folder / n).read_text() for n in clients), 15
         )
 

@@ -10,7 +10,7 @@ Exit 1 unless the member reports the conflict within 8 s of saying that it has c
 import asyncio
 import signal
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, until, within
 from rigs.blocks import Block, flat
 from rigs.chains import leaders, send_next
 from rigs.cluster import main
@@ -41,14 +41,14 @@ async def case(net):
     await net.start([node])
     chain = asyncio.ensure_future(send_next(net, nodes, 200))
     mine, theirs = (Reader(one, "tail", "--from-slot", slot) for one in nodes[:2])
-    assert await until(lambda: mine.has(block) or mine.of(slot, "conflict"), 10), mine.story(slot)
+    assert await within(lambda: mine.has(block) or mine.of(slot, "conflict"), 10), mine.story(slot)
     await node.stop(signal.SIGTERM)
     net.send(flat(other), peers)
-    assert await until(lambda: theirs.of(slot, "conflict"), 5)
+    await until(lambda: theirs.of(slot, "conflict"), 5)
     await sleep(2)
     await net.start([node])
     assert net.tip() < slot + 35
-    is_told = await until(lambda: mine.of(slot, "conflict"), 8)
+    is_told = await within(lambda: mine.of(slot, "conflict"), 8)
     chain.cancel()
     net.say("the member's", mine.story(slot))
     net.say("a peer's", theirs.story(slot))

@@ -14,7 +14,7 @@ import asyncio
 import json
 import signal
 
-from rigs.basics import FIRST, SLOT_S, opt, sleep, until
+from rigs.basics import FIRST, SLOT_S, opt, sleep, within
 from rigs.blocks import Block, Key
 from rigs.chains import TINY, give_tip, host, send
 from rigs.cluster import Node, User, main, short
@@ -86,7 +86,7 @@ async def case(net):
             await net.start(nodes[:1])
             tails = [User(nodes[0], "--from-slot", slot, fill=True)]
     asyncio.ensure_future(go_on(110))
-    is_told = await until(lambda: all(map(has, tails)), 40)
+    is_told = await within(lambda: all(map(has, tails)), 40)
     net.say(
         "each consumer's events for that slot:",
         [[e for e in short(t) if e[1] == slot] for t in tails],

@@ -4,7 +4,7 @@
 Options: sets=2000
 """
 
-from rigs.basics import opt, until
+from rigs.basics import opt, until, within
 from rigs.blocks import Block
 from rigs.chains import give, lone_with_consumer
 from rigs.cluster import main
@@ -17,13 +17,13 @@ async def case(net):
     first, second = (Block(key, slot, None, sets=sets, k=2) for _ in range(2))
     follower = Reader(node, "follow", "--from-slot", slot)
     await give(net, first, node)
-    assert await until(lambda: follower.has(first), 20)
+    await until(lambda: follower.has(first), 20)
     await give(net, second, node)
 
     def named(user):
         return {it["set"] for it in user.events if it["event"] == "conflict"}
 
-    is_whole = await until(lambda: len(named(tail)) == sets and named(follower), 20)
+    is_whole = await within(lambda: len(named(tail)) == sets and named(follower), 20)
     net.say(f"of {sets} sets, tail names {len(named(tail))} and follow {len(named(follower))}")
     return not is_whole
 

@@ -7,7 +7,7 @@ that a fetch by id on that same observer gives. In the control the leader signs 
 Options: window=25 patience=60 slots=20
 """
 
-from rigs.basics import CONTROL, now, opt, until
+from rigs.basics import CONTROL, now, opt, until, within
 from rigs.blocks import Block
 from rigs.cluster import Consumer, main
 from rigs.observers import Observer, keyed
@@ -24,21 +24,21 @@ async def case(net):
     await net.start([node])
     tail = Consumer(node)
     net.lead(others, sets=1, k=4)
-    assert await until(lambda: len(tail.blocks) > 10, 60)
+    await until(lambda: len(tail.blocks) > 10, 60)
     await upstream.stop()
     upstream.wipe()
     await net.at(net.tip() + window + opt("slots", 20))
     await net.start([upstream])
     owed = {slot for slot in net.signed if slot >= min(tail.blocks)}
-    assert await until(lambda: max(tail.blocks) >= net.tip() - 1, 30)
+    await until(lambda: max(tail.blocks) >= net.tip() - 1, 30)
     twice = net.tip() + 2
     if not CONTROL:
         rival = Block(net.leader[twice], twice, net.head, sets=1, k=4)
         net.send(rival.sets[0].fragments, [node])
-        assert await until(lambda: twice in tail.blocks, 10)
-    assert await until(lambda: owed <= set(tail.blocks) | tail.gaps(), 150)
+        await until(lambda: twice in tail.blocks, 10)
+    await until(lambda: owed <= set(tail.blocks) | tail.gaps(), 150)
     began = now()
-    await until(lambda: owed <= set(tail.blocks), opt("patience", 60))
+    await within(lambda: owed <= set(tail.blocks), opt("patience", 60))
     net.say(tail.account(owed), f"after {now() - began:.0f} s")
     lacking = owed - set(tail.blocks)
     for slot in sorted(lacking)[:10]:

@@ -5,7 +5,7 @@ Exit 1 if for 30 s `tail` gives neither a block nor a message (docs/consuming.md
 that node works"). The control kills the first.
 """
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.chains import chain, leaders
 from rigs.cluster import Consumer, main
 
@@ -29,7 +29,7 @@ async def case(net):
         net.cut([a], nodes[1:] + ["127.0.1.1"])
     await sleep(1)
     had = len(tail.blocks)
-    await until(lambda: len(tail.blocks) > had + 5, 30)
+    await within(lambda: len(tail.blocks) > had + 5, 30)
     net.say(
         "new blocks:",
         len(tail.blocks) - had,

@@ -16,7 +16,7 @@ import socket
 import time
 
 from rigs.api import epoch_request
-from rigs.basics import CONTROL, now, opt, until
+from rigs.basics import CONTROL, now, opt, within
 from rigs.blocks import Block, Key
 from rigs.chains import leaders
 from rigs.cluster import Consumer, Node, main
@@ -70,7 +70,7 @@ async def case(net):
         await net.at(slot + 1)
         if await give(node, fragments[-16:]) and is_taken:
             given.add(slot)
-    await until(lambda: given <= set(tail.blocks), 5)
+    await within(lambda: given <= set(tail.blocks), 5)
     lost = sorted(given - set(tail.blocks))
     told = [it for it in tail.events if it["event"] in ("drop", "overload")]
     outcomes = (await node.command("status"))[1][0]["outcomes"]
@@ -79,7 +79,7 @@ async def case(net):
     for slot in lost[:3]:
         before = story(tail, slot)
         await give(node, net.signed[slot].sets[0].fragments[:16])
-        came = await until(lambda it=slot: it in tail.blocks, 3)
+        came = await within(lambda it=slot: it in tail.blocks, 3)
         net.say(f"slot {slot}: {before}; comes once the first half is given again: {came}")
     return lost
 

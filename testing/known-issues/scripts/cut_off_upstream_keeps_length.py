@@ -4,7 +4,7 @@ must take that from its second upstream.    control=1: the first upstream is kil
 
 import signal
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.chains import leaders
 from rigs.cluster import main
 from rigs.commands import report
@@ -32,8 +32,8 @@ async def case(net):
     async def has_new_length(node):
         return (await report(node))["window"]["slot_ms"] == 200
 
-    assert await until(lambda: has_new_length(sound[0]), 30)
-    holds = await until(lambda: has_new_length(observer), 30)
+    await until(lambda: has_new_length(sound[0]), 30)
+    holds = await within(lambda: has_new_length(observer), 30)
     net.say((await report(observer))["window"])
     return not holds
 

@@ -13,7 +13,7 @@ import socket
 import struct
 import threading
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, until, within
 from rigs.big_blocks import Big
 from rigs.chains import TINY, leaders, send
 from rigs.cluster import User, main
@@ -58,11 +58,11 @@ async def case(net):
                 await sleep(0.001)
 
     asyncio.ensure_future(lead())
-    assert await until(lambda: missed in held.blocks and missed in tail.gaps(), 30)
+    await until(lambda: missed in held.blocks and missed in tail.gaps(), 30)
     await sleep(6)
     net.cut([holder], [third])
     if CONTROL:
-        assert await until(lambda: missed in tail.blocks, 40)
+        await until(lambda: missed in tail.blocks, 40)
     # `until` looks too seldom to stop the node in mid-block.
     deadline = now() + 40
     while len(seen) < FRAGMENTS // 4:
@@ -74,7 +74,7 @@ async def case(net):
     assert not net.crashes
 
     await net.start([node])
-    came = await until(lambda: missed in tail.blocks, 40)
+    came = await within(lambda: missed in tail.blocks, 40)
     await sleep(3)
     twice = sum(count > 1 for run in (first_run, seen - first_run) for count in run.values())
     net.say(f"of {FRAGMENTS}, {before} came before the stop, {len(seen)} in all, and {twice} twice")

@@ -11,7 +11,7 @@ Options: what=checkpoint|head
 
 import signal
 
-from rigs.basics import opt, spans, until
+from rigs.basics import opt, spans, within
 from rigs.blocks import Key
 from rigs.chains import send_blocks
 from rigs.cluster import Consumer, Node, main
@@ -50,7 +50,7 @@ async def case(net):
     got, said = await served(node, elsewhere)
     await net.at(slot := net.tip() + 1)
     net.send(net.block(slot, sets=1).sets[0].fragments, [node])
-    goes_on = await until(lambda: slot in resumed.blocks, 3)
+    goes_on = await within(lambda: slot in resumed.blocks, 3)
     net.say(
         f"one bit of {path.name}, of {len(used)} segments. The consumer goes on: {goes_on}",
         *[it[3].replace(str(node.folder), "").strip() for it in resumed.exits],

@@ -8,7 +8,7 @@ flips a bit of a set in that segment.
 import asyncio
 import signal
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.chains import chain, leaders, send_blocks
 from rigs.cluster import Consumer, User, main
 from rigs.log_files import commits, flip, segments
@@ -44,7 +44,7 @@ async def case(net):
     )
     await asyncio.gather(holder.start(), other.start())
     chain(net, [holder])
-    await until(lambda: sound <= set(user.blocks), 45)
+    await within(lambda: sound <= set(user.blocks), 45)
     net.say(
         user.account(sound),
         "| ready:",

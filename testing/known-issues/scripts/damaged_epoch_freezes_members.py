@@ -5,7 +5,7 @@ starts once that epoch has begun.
 Exit 1 if it can't join within 12 s. The control damages nothing.
 """
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.cluster import main
 from rigs.commands import report, why_not_ready
 from rigs.joining import Epochs, cluster
@@ -37,8 +37,8 @@ async def case(net):
     assert await joiner.start()
     # A member is not ready without the leaders of its window, so its host gives past epochs too.
     for epoch in (0, 1):
-        assert await until(lambda it=epoch: joiner.call("SetEpoch", epochs.message(it)), 10)
-    has_joined = await until(joiner.ready, 12)
+        await until(lambda it=epoch: joiner.call("SetEpoch", epochs.message(it)), 10)
+    has_joined = await within(joiner.ready, 12)
     it = await report(first)
     net.say("joiner: ready", has_joined, "|", await why_not_ready(joiner))
     net.say(

@@ -10,7 +10,7 @@ Exit 1 if the node starts, and has lost the block or gives its numbers to other 
 that refuses the log is right too.
 """
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, until, within
 from rigs.chains import leaders, send_next
 from rigs.cluster import Node, main
 from rigs.commands import said, starts, verify
@@ -37,10 +37,10 @@ async def case(net):
         for _ in range(20):
             block = net.block(slot := max(net.tip(), net.head.slot) + 1, sets=2)
             net.send(block.sets[0].fragments, [node])
-            seen = await until(lambda: tail.of(slot, "range"), 5)
+            seen = await within(lambda: tail.of(slot, "range"), 5)
             await sleep(seen[0]["at"] + 0.5 + flush / 2000 - now())
             net.send(block.sets[1].fragments, [node])
-            assert await until(lambda: tail.has(block) and early.has(block), 5)
+            await until(lambda: tail.has(block) and early.has(block), 5)
             await node.stop()
             path, at = next(
                 (it, at)
@@ -70,7 +70,7 @@ async def case(net):
         net.say("fetch exits", code, error)
         again = Reader(node, "tail", "--from-slot", slot)
         net.send(block.sets[1].fragments, [node])
-        await until(lambda: again.has(block), 5)
+        await within(lambda: again.has(block), 5)
         again.stop()
         old, new = ([(e["seq"], e["event"]) for e in it.of(slot)] for it in (tail, again))
         net.say("once the set has come again, the log has", new)

@@ -8,7 +8,7 @@ Options: how=pause|cut|kill holes=4 old=observer|members (these run $KEELWAY_6c2
 import asyncio
 import os
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.chains import chain_to, leaders
 from rigs.cluster import main
 from rigs.observers import Observer, keyed
@@ -30,7 +30,7 @@ async def case(net):
                 for n in group
             )
         )
-        assert all([await until(n.ready, 40) for n in group])
+        assert all([await within(n.ready, 40) for n in group])
     first = net.tip() + 2
     holes = [first + 2 + 3 * n for n in range(opt("holes", 4))]
     chain_to(net, lambda slot: [] if slot in holes else members, sets=1)

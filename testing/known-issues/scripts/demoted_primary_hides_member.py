@@ -5,7 +5,7 @@ and feeds it.
 control=1: the demoted primary is dead in place of cut off.
 """
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.cluster import Node, User, main, own_chain
 from rigs.commands import gets_role
 from rigs.observers import Observer, account, lacking, plain, show
@@ -41,7 +41,7 @@ async def case(net):
     net.heal("loss")
     await sleep(2)
     last = net.tip() - 1
-    await until(lambda: not lacking(net, user, first, last), opt("wait", 40))
+    await within(lambda: not lacking(net, user, first, last), opt("wait", 40))
     assert await spare.ready()
     net.say(account(net, user, first, last))
     await show(observer)

@@ -12,7 +12,7 @@ Options: seconds=130
 import asyncio
 
 from rigs.api import Stock
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.big_blocks import Big
 from rigs.blocks import Key
 from rigs.cluster import Node, main
@@ -30,7 +30,7 @@ async def start(net, node):
 
 async def delivers(consumer, seconds):
     count = len(consumer.slots("block"))
-    return await until(lambda: len(consumer.slots("block")) > count, seconds)
+    return await within(lambda: len(consumer.slots("block")) > count, seconds)
 
 
 async def keep_full(node, consumer):

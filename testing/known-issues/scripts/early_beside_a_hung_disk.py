@@ -15,7 +15,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from rigs.basics import now, opt, sleep, until
+from rigs.basics import now, opt, sleep, within
 from rigs.big_blocks import Big
 from rigs.chains import leaders
 from rigs.cluster import main
@@ -85,8 +85,8 @@ async def case(net):
 
         blocks, users = [it for (it,) in net.versions.values()], [early, paused, moving]
         lines = sorted(f"{it.slot} {it.sha}" for it in blocks)
-        await until(lambda: all(user.has(it) for user in users for it in blocks), 60)
-        if not await until(lambda: sorted(printed.read_text().splitlines()) == lines, 30):
+        await within(lambda: all(user.has(it) for user in users for it in blocks), 60)
+        if not await within(lambda: sorted(printed.read_text().splitlines()) == lines, 30):
             faults.append(f"the example printed {len(printed.read_text().splitlines())} blocks")
         watching.cancel()
         python.kill()

@@ -8,7 +8,7 @@ again. control=1 has the cut keep every write.
 
 import collections
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, until, within
 from rigs.chains import give, leaders
 from rigs.cluster import Node, main
 from rigs.commands import verify
@@ -40,7 +40,7 @@ async def case(net):
                     await sleep(0.2)
                     drive.tell("hang 1")
                 net.send(one.fragments, [node])
-                assert await until(lambda: user.counts["range"] > number, 5)
+                await until(lambda: user.counts["range"] > number, 5)
             await sleep(0.1)
             await drive.cut_power(100 if CONTROL else 70, 8, seed)
             assert not user.blocks
@@ -53,11 +53,11 @@ async def case(net):
         await net.start([node])
         for one in block.sets[cut_at + 1 :]:
             net.send(one.fragments, [node])
-        is_given = await until(lambda: user.has(block), 3)
+        is_given = await within(lambda: user.has(block), 3)
         code, _, error = await node.command("fetch", block.slot, block.id)
         net.say(user.story(block.slot), "| fetch:", code, error)
         await give(net, block, node)
-        has_come = await until(lambda: user.has(block), 10)
+        has_come = await within(lambda: user.has(block), 10)
         net.say(user.story(block.slot), user.faults)
         await user.stop()
     return is_given and code != 0 or not has_come or user.faults

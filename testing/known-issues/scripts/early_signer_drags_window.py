@@ -12,7 +12,7 @@ import asyncio
 
 from rigs import rpc as mock
 from rigs.api import fields
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.blocks import Key, any_set, flat
 from rigs.cluster import Consumer, Node, main
 
@@ -62,7 +62,7 @@ async def case(net):
         await sleep(0.005)
     await sleep(25)
     leading.cancel()
-    is_whole = await until(lambda: set(net.signed) <= set(tail.blocks), 10)
+    is_whole = await within(lambda: set(net.signed) <= set(tail.blocks), 10)
     late = max(tail.blocks[s]["at"] - net.signed[s].made for s in net.signed if s in tail.blocks)
     net.say(f"{len(rest)} more;", tail.account(net.signed), f"| the slowest took {late:.1f} s")
     return not is_whole or late > 2

@@ -10,7 +10,7 @@ The last `by_clock` members have no RPC.
 Options: nodes=3 judge=stream|tip slow=0 by_clock=0 control=1
 """
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.blocks import Block, Key, flat
 from rigs.cluster import Consumer, Net, Node, main
 from rigs.rpc import MockRpc, tip_of
@@ -57,7 +57,7 @@ async def case(net: Net) -> bool:
         if leader_of(slot) in liars and not CONTROL:
             net.send(flat(Block(leader_of(slot), slot, None, sets=1, k=2)), nodes)
     await lead(4 * WINDOW_BEHIND)
-    is_whole = await until(lambda: all(set(net.signed) <= set(it.blocks) for it in tails), 3)
+    is_whole = await within(lambda: all(set(net.signed) <= set(it.blocks) for it in tails), 3)
     false_gaps = {slot for it in tails for slot in it.gaps() if slot in net.signed}
     unready = [node for node in nodes if not await node.ready()]
     net.say(f"whole: {is_whole}; {len(false_gaps)} false gaps; not ready: {unready}")

@@ -9,7 +9,7 @@ how=liar: honest batches of 62 kB, as Solana's, and one leader with a quarter of
 Options: how=loss|liar
 """
 
-from rigs.basics import CONTROL, FIRST, SLOT_S, opt, sleep, until
+from rigs.basics import CONTROL, FIRST, SLOT_S, opt, sleep, until, within
 from rigs.blocks import Key, Version
 from rigs.cluster import Consumer, Node, main
 from rigs.remote import Entries, open_ports
@@ -23,7 +23,7 @@ async def case(net):
     await node.start()
     slot, head = FIRST, None
     await node.set_tip(slot)
-    assert await until(node.ready, 10)
+    await until(node.ready, 10)
     client, tail = Entries(node), Consumer(node, "--from-slot", FIRST)
     await sleep(0.5)
 
@@ -48,7 +48,7 @@ async def case(net):
         slot += 1
         await node.set_tip(slot)
         await sleep(SLOT_S)
-    assert await until(
+    assert await within(
         lambda: all(
             v.slot in tail.blocks or v.slot in ended for ended in [tail.abandoned()] for v in dead
         ),
@@ -69,10 +69,10 @@ async def case(net):
         )
         await send(head)
         await sleep(0.2)
-    assert await until(lambda: all(v.slot in tail.blocks for v in later), 10), (
+    assert await within(lambda: all(v.slot in tail.blocks for v in later), 10), (
         "the node lacks a later block"
     )
-    await until(lambda: not client.lacks(later), 3)
+    await within(lambda: not client.lacks(later), 3)
     net.say(
         f"of 20 later whole blocks, the client lacks batches of {len(client.lacks(later))}; "
         f"its stream's error: {client.error}"

@@ -2,7 +2,7 @@
 message and then the small one. In the control the first has 3 MB.
 """
 
-from rigs.basics import CONTROL, FIRST, until
+from rigs.basics import CONTROL, FIRST, until, within
 from rigs.blocks import Key, Version
 from rigs.chains import give
 from rigs.cluster import Consumer, Node, main
@@ -17,15 +17,15 @@ async def case(net):
     open_ports(net, [node], api=False, entries=True)
     await node.start()
     await node.set_tip(FIRST)
-    assert await until(node.ready, 10)
+    await until(node.ready, 10)
     client, tail = Entries(node), Consumer(node, "--from-slot", FIRST)
     probe = Version(key, FIRST + 3, None, sets=1, k=2, batch=1)
     await give(net, probe, node)
-    assert await until(lambda: client.got[probe.slot], 30), client.error
+    assert await within(lambda: client.got[probe.slot], 30), client.error
     await give(net, block, node)
-    assert await until(lambda: block.slot in tail.blocks, 30), "the node lacks the block"
+    assert await within(lambda: block.slot in tail.blocks, 30), "the node lacks the block"
     first, last = block.batches()
-    is_told = await until(lambda: client.got[block.slot] == [first if CONTROL else b"", last], 20)
+    is_told = await within(lambda: client.got[block.slot] == [first if CONTROL else b"", last], 20)
     net.say(f"the client has {len(client.got[block.slot])} of 2 batches; error: {client.error}")
     return not is_told
 

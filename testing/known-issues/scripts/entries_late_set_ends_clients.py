@@ -8,7 +8,7 @@ Options: rate=300mbit
 
 import subprocess
 
-from rigs.basics import CONTROL, FIRST, opt, sleep, until
+from rigs.basics import CONTROL, FIRST, opt, sleep, until, within
 from rigs.blocks import Key, Version
 from rigs.cluster import Consumer, Node, main
 from rigs.remote import Entries, open_ports
@@ -22,7 +22,7 @@ async def case(net):
     open_ports(net, [node], api=False, entries=True)
     await node.start()
     await node.set_tip(FIRST)
-    assert await until(node.ready, 10)
+    await until(node.ready, 10)
     if opt("rate", "300mbit") != "none":
         for words in (
             "qdisc add dev lo root handle 1: htb",
@@ -36,8 +36,8 @@ async def case(net):
     for one in block.sets if CONTROL else block.sets[1:] + block.sets[:1]:
         net.send(one.fragments[16:50], [node])
         await sleep(0.002)
-    assert await until(lambda: block.slot in tail.blocks, 10), "the node lacks the block"
-    await until(lambda: client.error or len(client.got[block.slot]) == len(block.sets) // 2, 10)
+    assert await within(lambda: block.slot in tail.blocks, 10), "the node lacks the block"
+    await within(lambda: client.error or len(client.got[block.slot]) == len(block.sets) // 2, 10)
     net.say(
         f"the client has {len(client.got[block.slot])} of {len(block.sets) // 2} batches; its "
         f"stream's error: {client.error}"

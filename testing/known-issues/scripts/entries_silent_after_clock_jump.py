@@ -4,7 +4,7 @@ But that client, and each that connects later, gets nothing until the chain reac
 tip.
 """
 
-from rigs.basics import CONTROL, FIRST, sleep, until
+from rigs.basics import CONTROL, FIRST, sleep, within
 from rigs.blocks import Version
 from rigs.chains import leaders
 from rigs.cluster import Node, User, main
@@ -34,10 +34,10 @@ async def case(net):
         await net.at(slot)
         blocks.append(Version(net.leader[slot], slot, blocks[-1] if blocks else None))
         net.send(blocks[-1].fragments(), [node])
-    assert await until(lambda: all(v.slot in tail.blocks for v in blocks), 10), (
+    assert await within(lambda: all(v.slot in tail.blocks for v in blocks), 10), (
         "the node lacks a block"
     )
-    await until(lambda: not any(c.lacks(blocks) for c in clients), 3)
+    await within(lambda: not any(c.lacks(blocks) for c in clients), 3)
     for name, c in zip(
         ("the first client", "a client that connected after the clock came back"),
         clients,

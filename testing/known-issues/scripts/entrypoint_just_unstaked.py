@@ -4,7 +4,7 @@ after that (or in number `epoch`), the only member loses its folder and restarts
 Exit 1 if it is not ready within 15 s, though it names itself. control=1 names only itself.
 """
 
-from rigs.basics import CONTROL, FIRST, opt, until
+from rigs.basics import CONTROL, FIRST, opt, within
 from rigs.cluster import main
 from rigs.commands import why_not_ready
 from rigs.joining import Epochs, cluster
@@ -27,11 +27,11 @@ async def case(net):
     await net.start(nodes)
     net.lead(nodes, sets=1, k=4)
     await net.at(epochs.first(LONG) + opt("into", 40))
-    assert await until(node.ready, 20), await why_not_ready(node)
+    assert await within(node.ready, 20), await why_not_ready(node)
     await node.stop()
     node.wipe()
     await node.start(entrypoint=[f"{it.host}:8002" for it in ([node] if CONTROL else nodes)])
-    is_ready = await until(node.ready, 15)
+    is_ready = await within(node.ready, 15)
     net.say(await why_not_ready(node) or "ready")
     return not is_ready
 

@@ -23,7 +23,7 @@ async def case(net):
     own, other = net.block(slot, None), net.block(slot, None, k=4)
     net.send(flat(other), [peer])
     net.send(own.sets[0].fragments, [node])
-    assert await until(lambda: any(it["event"] == "range" for it in user.events), 10)
+    await until(lambda: any(it["event"] == "range" for it in user.events), 10)
     await node.stop()
     _, records = commits(segments(node)[0])[0][-1]
     *_, at = [at for _, _, at, size in records if size > 10_000]
@@ -31,9 +31,9 @@ async def case(net):
     await node.start(forward_to=downstream.address)
     if not CONTROL:
         net.send(flat(other)[:1], [node])
-        assert await until(lambda: downstream.count(flat(other)[0]), 10)
+        await until(lambda: downstream.count(flat(other)[0]), 10)
     net.heal()
-    assert await until(lambda: downstream.count(flat(other)[-1]), 40)
+    await until(lambda: downstream.count(flat(other)[-1]), 40)
     forwarded = downstream.packets
     net.say(len(forwarded), "fragments came, of which", len(set(forwarded)), "differ")
     return len(forwarded) > len(set(forwarded))

@@ -10,7 +10,7 @@ import hashlib
 import subprocess
 import sys
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.blocks import Version
 from rigs.builds import CHECKOUT
 from rigs.chains import leaders
@@ -48,7 +48,7 @@ async def case(net):
         return hashlib.sha256(block.data()).hexdigest() in str(client.lines)
 
     small = await lead(node, sets=1, k=2)
-    assert await until(lambda: has(small), 30), client.errors()
+    assert await within(lambda: has(small), 30), client.errors()
     if not CONTROL:
         for line in [
             "qdisc add dev lo root handle 1: htb",

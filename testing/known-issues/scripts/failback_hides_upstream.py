@@ -5,7 +5,7 @@ trouble, so History must give that version.
 With `control=1` the observer starts after the keys are back.
 """
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, until, within
 from rigs.blocks import Block
 from rigs.chains import leaders
 from rigs.cluster import Consumer, Node, main
@@ -40,17 +40,17 @@ async def case(net):
     await net.start(members)
     await net.start([spare])
     assert await spare.set_identity(primary.key)
-    assert await until(lambda: roles("spare", "member"), 20)
+    await until(lambda: roles("spare", "member"), 20)
     await sleep(2)
     if not CONTROL:
         await net.start([o])
-        assert await until(lambda: has(spare), 30), await upstreams()
+        assert await within(lambda: has(spare), 30), await upstreams()
     assert await primary.set_identity(primary.key) and await spare.set_identity(spare.key)
-    assert await until(lambda: roles("member", "spare"), 20)
+    await until(lambda: roles("member", "spare"), 20)
     await sleep(2)
     if CONTROL:
         await net.start([o])
-    assert await until(lambda: has(primary), 70), await upstreams()
+    assert await within(lambda: has(primary), 70), await upstreams()
     readers, slot = {n: Consumer(n) for n in (a, primary, o)}, net.tip()
 
     async def give(block, to, count=None):
@@ -70,7 +70,7 @@ async def case(net):
         False,
         True,
         False,
-    ] and await until(lambda: has(primary), 40)
+    ] and await within(lambda: has(primary), 40)
     has_it = {}
     for n in a, o:
         code, lines, error = await n.command("history", slot, slot + 3)

@@ -5,7 +5,7 @@ control=1: the sync fails once the node runs. error=ENOSPC: it fails as on a ful
 
 import subprocess
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.cluster import main
 from rigs.commands import Box, has_ended, last_said
 
@@ -23,10 +23,10 @@ async def case(net):
         await node.stop()
         words = [*strace, net.binary, "run", "--config", node.toml]
         node.process = subprocess.Popen(words, stderr=(node.folder / "log").open("a"))
-    assert await until(lambda: has_ended(node), 20)
+    await until(lambda: has_ended(node), 20)
     code = node.process.returncode
     net.say("exit", code, last_said(node))
-    assert await node.start() and await until(node.ready, 20), "the fault did not pass"
+    assert await node.start() and await within(node.ready, 20), "the fault did not pass"
     return code != 1
 
 

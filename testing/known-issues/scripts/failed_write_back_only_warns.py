@@ -5,7 +5,7 @@ Exit 1 if the node runs on (D4). With control=1 nothing is torn, and a commit's 
 
 import subprocess
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, until, within
 from rigs.chains import leaders
 from rigs.cluster import Node, main
 from rigs.log_files import commits, flip, segments
@@ -20,7 +20,7 @@ async def tear(net, node):
     await net.start([node])
     block = net.block(net.tip() + 1)
     net.send(block.sets[1].fragments, [node])
-    assert await until(lambda: logged_sets(node), 5)
+    await until(lambda: logged_sets(node), 5)
     await node.stop()
     if not CONTROL:
         flip(segments(node)[0], logged_sets(node)[-1] + 1000)
@@ -44,7 +44,7 @@ async def case(net):
     tracer.stderr.readline()
     await sleep(0.05)
     net.send(block.sets[0 if CONTROL else 1].fragments, [node])
-    await until(lambda: node.process.poll() is not None, 4)
+    await within(lambda: node.process.poll() is not None, 4)
     said = (node.folder / "log").read_text()
     print("exit code", node.process.poll(), *said.splitlines()[-2:], sep="\n")
     assert "Input/output error" in said, "no sync failed"

@@ -4,7 +4,7 @@ Later the observer loses 1.2 s of datagrams. It must repair them from the new me
 control=1: the observer is started after the failover.
 """
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.cluster import Node, User, main, own_chain
 from rigs.commands import gets_role
 from rigs.observers import Observer, account, lacking, plain, show
@@ -38,7 +38,7 @@ async def case(net):
     net.say("1.2 s of datagrams were lost")
     await sleep(2)
     last = net.tip() - 1
-    await until(lambda: not lacking(net, user, first, last), opt("wait", 40))
+    await within(lambda: not lacking(net, user, first, last), opt("wait", 40))
     assert await spare.ready(), "the new member is not ready"
     net.say(account(net, user, first, last))
     await show(observer)

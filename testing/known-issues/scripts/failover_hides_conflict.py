@@ -8,7 +8,7 @@ Exit 1 if it never gets the first conflict. In the control, only 8 further slots
 
 import signal
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.blocks import Block, flat
 from rigs.chains import TINY, leaders
 from rigs.cluster import Consumer, light, main
@@ -23,14 +23,14 @@ async def case(net):
     user, witness = Consumer(a), Consumer(b)
     await net.at(first := net.tip() + 1)
     net.send(flat(net.block(first, **TINY)), nodes)
-    assert await until(lambda: first in user.blocks and first in witness.blocks, 5)
+    await until(lambda: first in user.blocks and first in witness.blocks, 5)
     net.cut([a], [b, c])
     net.send(flat(Block(net.leader[first], first, None, **TINY)), [b, c])
 
     def is_told(it):
         return any(e["event"] == "conflict" and e["slot"] == first for e in it.events)
 
-    assert await until(lambda: is_told(witness), 5)
+    await until(lambda: is_told(witness), 5)
     for n in range(1, 111):
         await net.at(slot := first + n)
         if n % 3:
@@ -38,7 +38,7 @@ async def case(net):
         elif not CONTROL or n <= 24:
             for _ in range(2):
                 net.send(flat(Block(net.leader[slot], slot, net.head, **TINY))[:1], nodes)
-    assert await until(lambda: slot in user.blocks, 5) and not is_told(user)
+    assert await within(lambda: slot in user.blocks, 5) and not is_told(user)
     if opt("restart", 1):
         await b.stop(signal.SIGTERM)
         await net.start([b])
@@ -47,8 +47,8 @@ async def case(net):
     await user.move(b)
     await net.at(slot := net.tip() + 2)
     net.send(flat(net.block(slot, **TINY)), nodes)
-    assert await until(lambda: slot in user.blocks, 10)
-    await until(lambda: is_told(user), 10)
+    await until(lambda: slot in user.blocks, 10)
+    await within(lambda: is_told(user), 10)
     net.say(
         "B's own subscriber:", story(witness, first), "| the one that moved:", story(user, first)
     )

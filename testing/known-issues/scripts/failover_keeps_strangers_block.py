@@ -6,7 +6,7 @@ Exit 1 if the consumer is never told of the true block. control=1 has it stay on
 
 import signal
 
-from rigs.basics import opt, until
+from rigs.basics import opt, until, within
 from rigs.blocks import Block, Key
 from rigs.chains import TINY, leaders, send
 from rigs.cluster import Consumer, main
@@ -25,13 +25,13 @@ async def case(net):
     send(net, Block(stranger, slot, None, **TINY), [misled])
     true = net.block(slot, **TINY)
     send(net, true, others)
-    assert await until(lambda: slot in consumer.blocks, 10)
+    await until(lambda: slot in consumer.blocks, 10)
     await misled.stop(signal.SIGTERM)
     if not opt("control", 0):
         await consumer.move(others[0])
     del misled.flags["schedule"]
     await net.start([misled])
-    return not await until(lambda: consumer.blocks[slot]["id"] == true.id, 10)
+    return not await within(lambda: consumer.blocks[slot]["id"] == true.id, 10)
 
 
 main(case)

@@ -6,7 +6,7 @@ middle of the first full batch.
 
 import subprocess
 
-from rigs.basics import CONTROL, now, sleep, until
+from rigs.basics import CONTROL, now, sleep, within
 from rigs.blocks import Version
 from rigs.chains import leaders
 from rigs.cluster import Node, main
@@ -38,7 +38,7 @@ async def case(net):
         first,
         *remote_flags(nodes[:1] if CONTROL else nodes),
     )
-    await until(lambda: len(follower.blocks()) == len(blocks), 90)
+    await within(lambda: len(follower.blocks()) == len(blocks), 90)
     net.say(
         f"after {now() - began:.0f} s it has {len(follower.blocks())} of {len(blocks)} blocks "
         f"and {len(follower.lines)} events, and has called a node silent "

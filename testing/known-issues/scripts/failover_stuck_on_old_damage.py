@@ -12,7 +12,7 @@ import os
 import signal
 import subprocess
 
-from rigs.basics import opt, sleep, spans, until
+from rigs.basics import opt, sleep, spans, within
 from rigs.blocks import Block, Key
 from rigs.chains import give
 from rigs.cluster import Consumer, Node, main
@@ -45,7 +45,7 @@ async def case(net):
         if slot == first + 8:
             lie = Block(net.leader[slot], slot, None).sets[0].fragments[0]
             net.send([lie], nodes)
-    assert await until(lambda: had() == set(net.signed), 5) and "equivocation" in out.read_text()
+    assert await within(lambda: had() == set(net.signed), 5) and "equivocation" in out.read_text()
     await b.stop(signal.SIGTERM)
     segments = sorted(p for p in (b.data / "log").iterdir() if p.stat().st_size > 100000)
     if opt("control", 0):

@@ -7,7 +7,7 @@ With `early`, one leader first signs so many of its future slots.
 Options: far=600 peers=2 early=0
 """
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, within
 from rigs.blocks import any_set
 from rigs.chains import leaders, send_next
 from rigs.cluster import Consumer, Node, main
@@ -29,7 +29,7 @@ async def case(net):
     await net.at(net.tip() + 3)
     tail = Consumer(nodes[0], "--from-slot", net.tip())
     await send_next(net, nodes, 30, sets=1, k=2)
-    is_whole = await until(lambda: set(sorted(net.signed)[17:]) <= set(tail.blocks), 5)
+    is_whole = await within(lambda: set(sorted(net.signed)[17:]) <= set(tail.blocks), 5)
     missed = (await report(nodes[0]))["missed_at_start"]
     named = range(missed["first"], missed["last"] + 1) if missed else []
     net.say(tail.account(net.signed), "; named:", named)

@@ -11,7 +11,7 @@ came after the first 6.4 s.
 import asyncio
 import random
 
-from rigs.basics import now, opt, sleep, until
+from rigs.basics import now, opt, sleep, until, within
 from rigs.blocks import Key, any_set, flat
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import report
@@ -35,7 +35,7 @@ async def case(net):
     node = nodes[0]
     node.flags = dict(rpc=rpc.url, schedule=None, genesis_unix_ms=None)
     await asyncio.gather(*(it.start() for it in nodes))
-    assert await until(lambda: known_tip(node), 30)
+    await until(lambda: known_tip(node), 30)
     tail = Consumer(node, "--from-slot", first)
 
     async def forge(rate):
@@ -55,9 +55,9 @@ async def case(net):
             net.send(one.fragments, nodes)
             await sleep(0.001)
     await forger
-    assert await until(node.ready, 30)
+    await until(node.ready, 30)
     owed = set(slots if peers else slots[17:])
-    has_owed = await until(lambda: owed <= set(tail.blocks), 15)
+    has_owed = await within(lambda: owed <= set(tail.blocks), 15)
     missed = (await report(node))["missed_at_start"]
     named = range(missed["first"], missed["last"] + 1) if missed else []
     has_overload = any(it["event"] == "overload" for it in tail.events)

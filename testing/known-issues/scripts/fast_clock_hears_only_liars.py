@@ -6,7 +6,7 @@ Exit 1 if a `gap` names slots that are still to come. control=1 lets the chain's
 
 import signal
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, until, within
 from rigs.blocks import Block
 from rigs.chains import TINY, chain, leaders, send
 from rigs.cluster import Node, User, main
@@ -28,8 +28,8 @@ async def case(net):
     for slot in (far - 1, far):
         early = Block(net.leader[slot], slot, early, **TINY)
         send(net, early, [node])
-    assert await until(lambda: far in user.blocks, 5)
-    return await until(lambda: any(slot > net.tip() for slot in user.gaps()), 10)
+    await until(lambda: far in user.blocks, 5)
+    return await within(lambda: any(slot > net.tip() for slot in user.gaps()), 10)
 
 
 main(case)

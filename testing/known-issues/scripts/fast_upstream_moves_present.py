@@ -10,7 +10,7 @@ import asyncio
 import json
 import subprocess
 
-from rigs.basics import CONTROL, opt, sleep, spans, until
+from rigs.basics import CONTROL, opt, sleep, spans, within
 from rigs.cluster import User, main
 from rigs.observers import Observer, afar, keyed, lacking, show
 from rigs.overrides import run_as, shift
@@ -49,7 +49,9 @@ async def case(net):
     user = User(observer, "--from-slot", first)
     last = first + 40
     await net.at(last + 3)
-    assert await until(lambda: not lacking(net, user, first, last), 10), "the observer lacks blocks"
+    assert await within(lambda: not lacking(net, user, first, last), 10), (
+        "the observer lacks blocks"
+    )
 
     def events():
         return [json.loads(line) for line in out.read_text().splitlines() if line.endswith("}")]
@@ -59,7 +61,7 @@ async def case(net):
             e["slot"] for e in events() if e["event"] == "block"
         }
 
-    await until(lambda: not missed(), 30)
+    await within(lambda: not missed(), 30)
     net.say(
         f"follow --live never gave {spans(missed())}; its first event is of slot",
         next((e.get("slot") for e in events()), None),

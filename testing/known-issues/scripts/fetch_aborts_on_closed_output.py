@@ -6,7 +6,7 @@ Exit 1 unless its exit code is 141. In the control the reader stays.
 import os
 import subprocess
 
-from rigs.basics import opt, until
+from rigs.basics import opt, within
 from rigs.blocks import Key
 from rigs.cluster import Consumer, Node, main
 
@@ -16,7 +16,7 @@ async def case(net):
     net.schedule(lambda slot: key)
     await net.start([node])
     tail, block = Consumer(node), net.block(net.tip(), sets=1)
-    assert await node.submit(block.sets[0].fragments) and await until(lambda: tail.blocks, 5)
+    assert await node.submit(block.sets[0].fragments) and await within(lambda: tail.blocks, 5)
     reader, writer = os.pipe()
     if not opt("control", 0):
         os.close(reader)

@@ -19,7 +19,7 @@ async def case(net):
         block = net.block(slot, sets=sets, k=32)
         for one in block.sets:
             assert await node.submit(one.fragments, 30)
-        assert await until(lambda: slot in user.blocks, 30)
+        await until(lambda: slot in user.blocks, 30)
         return block
 
     oldest = await log_block(300)

@@ -11,7 +11,7 @@ Options: skips=36 wait=100 speed=1
 
 import subprocess
 
-from rigs.basics import now, opt, sleep, until
+from rigs.basics import now, opt, sleep, until, within
 from rigs.blocks import Block
 from rigs.chains import TINY, chain, leaders, send
 from rigs.cluster import User, main
@@ -61,7 +61,7 @@ async def case(net):
             send(net, net.block(slot, **TINY), [b, c])
     live = chain(net, [new, b, c])
     await new.start()
-    assert await until(new.ready, 45)
+    await until(new.ready, 45)
     if speed > 1:
         subprocess.run(
             [
@@ -88,7 +88,7 @@ async def case(net):
         new.net = Own(net, str(script))
     old = set(net.signed)
     tail = User(new, "--from-slot", first, fill=True)
-    assert await until(lambda: old <= set(tail.blocks) and fork.slot in tail.gaps(), 30), (
+    assert await within(lambda: old <= set(tail.blocks) and fork.slot in tail.gaps(), 30), (
         tail.account(old)
     )
     assert fork.slot not in tail.blocks
@@ -110,7 +110,7 @@ async def case(net):
         raise AssertionError("History never gave the block")
     net.say(f"History gives the block {now() - healed:.1f} s after the heal")
     live.cancel()
-    came = await until(lambda: fork.slot in tail.blocks, opt("wait", 100) - (now() - healed))
+    came = await within(lambda: fork.slot in tail.blocks, opt("wait", 100) - (now() - healed))
     net.say(
         f"{skips} skipped slots: the fill",
         "gave it" if came else "still lacks it",

@@ -4,7 +4,7 @@ at its cursor. Both peers keep every block.
 Exit 1 if the gap's blocks have not come 25 s later. control=1 has the fill on from the start.
 """
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.cluster import User, main
 
 
@@ -23,7 +23,7 @@ async def case(net):
 
     user.fill = True
     await user.move(new)
-    is_filled = await until(lambda: slots <= set(user.blocks), 25)
+    is_filled = await within(lambda: slots <= set(user.blocks), 25)
     code, lines, _ = await new.command("history", min(slots), max(slots))
     net.say(user.account(slots), f"| History exits {code} with {len(lines)} blocks")
     assert code == 0 and not user.exits

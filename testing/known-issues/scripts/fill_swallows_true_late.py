@@ -11,7 +11,7 @@ import copy
 import subprocess
 
 from rigs.api import epoch_request
-from rigs.basics import opt, until
+from rigs.basics import opt, until, within
 from rigs.blocks import Block, Key, flat
 from rigs.chains import chain, give, leaders
 from rigs.cluster import Node, main, write_leaders
@@ -66,26 +66,26 @@ async def case(net):
     true, wrong = net.block(slot), Block(stranger, slot, parent, opt("sets", 60), 32)
     link.id = bytes.fromhex(wrong.id)
     await settle(node, true.sets[0].fragments)
-    assert await until(lambda: fill.of(slot, "range"), 10)
+    await until(lambda: fill.of(slot, "range"), 10)
     if not STALLS:
         link.is_open.set()
     assert await node.call("SetEpoch", epoch_request(slot, {stranger: 1}, [stranger]), 8)
     await give(net, wrong, node)
-    assert await until(lambda: link.has_stalled or fill.of(slot, "late"), 10)
-    assert STALLS or await until(lambda: fill.has(wrong), 10)
+    await until(lambda: link.has_stalled or fill.of(slot, "late"), 10)
+    assert STALLS or await within(lambda: fill.has(wrong), 10)
     write_leaders(files / "true.json", {slot: net.leader[slot]})
     subprocess.run([net.binary, "reload", "--data-dir", node.data], check=True, capture_output=True)
     net.send(flat(true), [node])
-    assert await until(lambda: tail.has(true), 10)
+    await until(lambda: tail.has(true), 10)
     link.is_open.set()
     chain(net, [node])
     last = net.tip() + 8
-    assert await until(lambda: fill.of(last, "block"), 60), fill.errors()
+    assert await within(lambda: fill.of(last, "block"), 60), fill.errors()
 
     def ends():
         return [(it["event"], it["id"] == true.id) for it in fill.of(slot, "block", "late")]
 
-    is_told = await until(lambda: any(is_true for _, is_true in ends()), 15)
+    is_told = await within(lambda: any(is_true for _, is_true in ends()), 15)
     net.say("is each the true one?", ends())
     return not is_told or len(fill.of(slot, "block")) > 1
 

@@ -8,7 +8,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.builds import program
 from rigs.cluster import Node, light, main
 
@@ -31,7 +31,7 @@ async def case(net):
             assert await node.submit(one.fragments)
     await sleep(1)
     client.send_signal(signal.SIGCONT)
-    went_on = await until(lambda: net.head.id in out.read_text(), 15)
+    went_on = await within(lambda: net.head.id in out.read_text(), 15)
     net.say("got the last block:", went_on, "exit code:", client.poll())
     return not went_on
 

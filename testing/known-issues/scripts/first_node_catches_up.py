@@ -8,7 +8,7 @@ get every block afterwards. The control is not cut off.
 import asyncio
 
 from rigs.api import epoch_led_by_last
-from rigs.basics import CONTROL, sleep, spans, until
+from rigs.basics import CONTROL, sleep, spans, until, within
 from rigs.blocks import Key
 from rigs.chains import TINY, broadcast
 from rigs.cluster import Net, Node, User, main
@@ -23,7 +23,7 @@ async def start(nodes: list[Node], staked: list[Key]) -> None:
     for node in nodes:
         assert await node.call("SetEpoch", epoch)
     for node in nodes:
-        assert await until(node.ready, 30)
+        await until(node.ready, 30)
 
 
 async def case(net: Net) -> bool:
@@ -59,7 +59,7 @@ async def case(net: Net) -> bool:
     denies, _ = await ask()
     net.heal()
     wanted = {slot for slot in net.signed if slot >= since}
-    await until(lambda: wanted <= set(tail.blocks), 40)
+    await within(lambda: wanted <= set(tail.blocks), 40)
     lacking = wanted - set(tail.blocks)
     net.say("its consumer lacks", spans(lacking), "and had gaps for", spans(tail.gaps()))
     _, gives = await ask()

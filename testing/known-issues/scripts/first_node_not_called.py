@@ -11,7 +11,7 @@ import random
 import signal
 
 from rigs.api import fields
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.cluster import main
 from rigs.joining import Epochs, cluster, member
 
@@ -38,7 +38,7 @@ async def case(net):
         async def status_once_ready():
             return (status := await first.status()).get(2) and status
 
-        status = await until(status_once_ready, 30)
+        status = await within(status_once_ready, 30)
         assert status
         if not fields(status.get(PEERS, b"")).get(1):
             net.say(f"start {attempt + 1}: ready, and knows no other member")

@@ -5,7 +5,7 @@ Exit 1 if it then says `not_found` of a block that its peers hold.
 Options: control=1
 """
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.blocks import Key, flat
 from rigs.cluster import Consumer, Net, Node, main
 from rigs.rpc import MockRpc
@@ -22,14 +22,14 @@ async def case(net: Net) -> bool:
     await net.start(nodes)
     tail, block = Consumer(others[0], "--from-slot", net.tip()), net.block(net.tip(), sets=1, k=2)
     net.send(flat(block), nodes)
-    assert await until(lambda: block.slot in tail.blocks, 5)
+    await until(lambda: block.slot in tail.blocks, 5)
 
     await first.stop()
     first.wipe()
     if not CONTROL:
         net.cut([first], others)
     await first.start()
-    await until(first.ready, 10)
+    await within(first.ready, 10)
     _, events, error = await first.command("history", block.slot, block.slot, patience=10)
     net.say([event.get("reason", event["event"]) for event in events], error)
     return any(event.get("reason") == "not_found" for event in events)

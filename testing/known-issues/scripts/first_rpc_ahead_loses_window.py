@@ -10,7 +10,7 @@ Options: far=600 wrong=10 window=30 patience=45
 
 import asyncio
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, until, within
 from rigs.chains import chain_to, leaders
 from rigs.cluster import Consumer, main
 from rigs.commands import report
@@ -35,12 +35,12 @@ async def case(net):
         Reader(node, "follow", "--from-slot", first) if opt("follow", 0) else None,
     )
     asyncio.get_running_loop().call_later(opt("wrong", 10.0), setattr, rpc, "error", 0)
-    assert await until(node.ready, 40)
+    await until(node.ready, 40)
     verdicts = {
         s: (await node.command("slot", s))[1][0]["verdict"] for s in (first, first + 7, first + 13)
     }
     net.say("ready, and its log has", verdicts)
-    await until(lambda: wanted <= set(tail.blocks), opt("patience", 45))
+    await within(lambda: wanted <= set(tail.blocks), opt("patience", 45))
     net.say(tail.account(wanted), story(tail, first), follower and story(follower, first))
     net.say(
         "findings:",

@@ -13,7 +13,7 @@ import signal
 import subprocess
 import sys
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, within
 from rigs.cluster import Node, light, main
 from rigs.network import metrics
 
@@ -63,7 +63,7 @@ async def case(net):
     )
     await spare.stop(signal.SIGTERM)
     await spare.start()
-    is_ready = await until(spare.ready, 15)
+    is_ready = await within(spare.ready, 15)
     assert flood.poll() is None
     net.say("after its restart, ready:", is_ready, (await spare.status()).get(3, b"").decode())
     return age > 2 or not is_ready

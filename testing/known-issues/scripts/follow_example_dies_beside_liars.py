@@ -7,7 +7,7 @@ Exit 1 if follow.py ends, or lacks an honest block. In the control, that leader 
 import collections
 import sys
 
-from rigs.basics import CONTROL, FIRST, opt, sleep, until
+from rigs.basics import CONTROL, FIRST, opt, sleep, until, within
 from rigs.blocks import Key, Version, any_set
 from rigs.builds import CHECKOUT
 from rigs.cluster import Node, main, write_leaders
@@ -22,7 +22,7 @@ async def case(net):
     node = Node(net, "node", tip="host", log_limit="512MiB", owners=1)
     await node.start()
     await node.set_tip(FIRST)
-    assert await until(node.ready, 30)
+    await until(node.ready, 30)
     example = Program(
         net,
         "py",
@@ -56,7 +56,7 @@ async def case(net):
                     one = any_set(keys[0], slot, 2, 1, at, parity, head.id, offset, last)
                     net.send(one.data + one.parity, [node])
         assert await node.submit(honest, 20)
-        await until(lambda: len(example.lines) >= made or example.code is not None, 20)
+        await within(lambda: len(example.lines) >= made or example.code is not None, 20)
         if example.code is not None:
             break
     await sleep(2)

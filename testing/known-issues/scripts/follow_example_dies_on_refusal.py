@@ -7,7 +7,7 @@ Options: how=token (the second node has another token) | old (it runs 0.6.0, whi
 import signal
 import sys
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.builds import CHECKOUT, release
 from rigs.chains import chain, leaders
 from rigs.cluster import Node, main
@@ -32,14 +32,12 @@ async def case(net):
     words = [net.binary, "follow", "--from-slot"] if CONTROL else words
     client = Program(net, "client", *words, net.tip(), *where)
     chain(net, nodes)
-    assert await until(lambda: client.lines, 30), client.errors()
+    assert await within(lambda: client.lines, 30), client.errors()
     await first.stop(signal.SIGTERM)
-    assert await until(
-        lambda: any(it in client.errors() for it in ("token", "UNIMPL", "lacks")), 30
-    )
+    await until(lambda: any(it in client.errors() for it in ("token", "UNIMPL", "lacks")), 30)
     await net.start([first])
     had = len(client.lines)
-    await until(lambda: len(client.lines) > had or client.code is not None, 30)
+    await within(lambda: len(client.lines) > had or client.code is not None, 30)
     net.say("exit code", client.code, "|", client.errors()[-200:])
     return len(client.lines) == had
 

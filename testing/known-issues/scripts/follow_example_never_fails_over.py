@@ -9,7 +9,7 @@ Options: how=power|hang
 import hashlib
 import sys
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, within
 from rigs.blocks import Version
 from rigs.builds import CHECKOUT
 from rigs.chains import leaders
@@ -52,7 +52,7 @@ async def case(net):
             net.send(blocks[-1].fragments(), nodes)
 
     await lead(8)
-    assert await until(lambda: not lacks(), 20), python.errors()
+    assert await within(lambda: not lacks(), 20), python.errors()
     if how == "power":
         net.rules("power", f"ip saddr {nodes[0].host} drop", f"ip daddr {nodes[0].host} drop")
     if how == "hang":
@@ -60,8 +60,8 @@ async def case(net):
     else:
         await nodes[0].stop()
     await lead(10)
-    assert await until(lambda: {v.name for v in blocks} <= command.blocks(), 20), command.errors()
-    await until(lambda: not lacks(), opt("patience", 30))
+    assert await within(lambda: {v.name for v in blocks} <= command.blocks(), 20), command.errors()
+    await within(lambda: not lacks(), opt("patience", 30))
     net.say(
         f"follow.py lacks {len(lacks())} of the 10 later blocks; exit code {python.code}; it "
         f"said: {python.errors()[-200:]!r}"

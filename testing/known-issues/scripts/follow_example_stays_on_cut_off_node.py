@@ -8,7 +8,7 @@ The control kills that node.
 import hashlib
 import sys
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, within
 from rigs.blocks import Version
 from rigs.builds import CHECKOUT
 from rigs.chains import leaders
@@ -38,13 +38,13 @@ async def case(net):
             net.send(blocks[-1].fragments(), to)
 
     await lead(8, nodes)
-    assert await until(lambda: not lacks(), 30), python.errors()
+    assert await within(lambda: not lacks(), 30), python.errors()
     net.cut([first], [second, third])
     if CONTROL:
         await first.stop()
     await lead(opt("blocks", 150), [second, third])
-    assert await until(lambda: {v.name for v in blocks} <= command.blocks(), 20), command.errors()
-    await until(lambda: not lacks(), 5)
+    assert await within(lambda: {v.name for v in blocks} <= command.blocks(), 20), command.errors()
+    await within(lambda: not lacks(), 5)
     net.say(f"the command has all, and said {command.errors()[-150:]!r}")
     net.say(
         f"follow.py lacks {len(lacks())} blocks; exit {python.code}; "

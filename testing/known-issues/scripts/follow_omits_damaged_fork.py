@@ -7,7 +7,7 @@ Options: peers=0 set=0
 
 import signal
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.chains import leaders, send_next
 from rigs.cluster import Consumer, Node, light, main
 from rigs.log_files import flip, mark_of, segments
@@ -26,7 +26,7 @@ async def case(net):
     fork, net.head = net.head, head
     await net.at(fork.slot + 1)
     await send_next(net, nodes, 6)
-    assert await until(lambda: all(set(it.blocks) == set(net.signed) for it in tails), 10)
+    await until(lambda: all(set(it.blocks) == set(net.signed) for it in tails), 10)
     await node.stop(signal.SIGTERM)
     hurt = head if CONTROL else fork
     mark = mark_of(hurt.sets[opt("set", 0)])
@@ -35,8 +35,8 @@ async def case(net):
     await net.start([node])
     reader = Reader(node, "follow", "--from-slot", min(net.signed))
     others = [it for it in net.signed.values() if it is not hurt]
-    assert await until(lambda: all(map(reader.has, others)), 10)
-    is_told = await until(lambda: reader.has(hurt) if peers else reader.of(hurt.slot), 10)
+    await until(lambda: all(map(reader.has, others)), 10)
+    is_told = await within(lambda: reader.has(hurt) if peers else reader.of(hurt.slot), 10)
     net.say(reader.story(hurt.slot))
     return not is_told
 

@@ -7,7 +7,7 @@ proxy=1 puts each node behind a gRPC proxy, which answers pings. Options: pause=
 
 import grpc
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, until, within
 from rigs.cluster import main
 from rigs.long_list import LongList
 from rigs.remote import API_PORT, remote_flags
@@ -51,10 +51,10 @@ async def case(net):
     await sleep(opt("pause", 65))
     nodes[1].resume()
     hung, nodes = nodes[0], nodes[1:]
-    assert await until(nodes[0].ready, 30)
+    await until(nodes[0].ready, 30)
     await rig.lead(nodes)
     began = now()
-    await until(rig.has_head, 200)
+    await within(rig.has_head, 200)
     net.say(f"took {now() - began:.1f} s", follower.errors().splitlines()[-3:])
     is_late = now() - began > 12
     hung.resume()

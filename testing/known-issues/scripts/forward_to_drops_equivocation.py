@@ -7,7 +7,7 @@ of roots instead, and that proof is passed on.
 Options: how=early|late|overlap|parity_overlap member=1
 """
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, until, within
 from rigs.blocks import Block, Key, any_set
 from rigs.cluster import Consumer, Node, main
 
@@ -51,8 +51,8 @@ async def case(net):
     def proved(c):
         return any(e["event"] == "conflict" and e["proof"] for e in c.events)
 
-    assert await until(lambda: proved(consumers[0]), 5)
-    await until(lambda: proved(consumers[1]), 10)
+    await until(lambda: proved(consumers[0]), 5)
+    await within(lambda: proved(consumers[1]), 10)
     for c in consumers:
         net.say(
             c.name,

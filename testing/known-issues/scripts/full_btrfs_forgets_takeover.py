@@ -8,7 +8,7 @@ leaves room.
 
 import asyncio
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.chains import chain, leaders
 from rigs.cluster import Node, main
 from rigs.commands import cli, has_role, run
@@ -54,7 +54,7 @@ async def case(net):
     free_disk(spare)
     run("sync", "-f", spare.disk)
     assert await spare.start()
-    is_member = await until(lambda: has_role(spare, "member"), 10)
+    is_member = await within(lambda: has_role(spare, "member"), 10)
     net.say("set-identity exits", code, said[-150:], "| after the restart:", await spare.role())
     return code == 0 and not is_member
 

@@ -3,7 +3,7 @@
 control=1: it has an `identity`, so it makes no key of its own.
 """
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.cluster import main
 from rigs.commands import has_ended, last_said, said
 from rigs.disks import fill_disk, free_disk, give_disk
@@ -21,13 +21,13 @@ async def case(net):
     observer.data.mkdir()
     fill_disk(observer)
     await observer.start(wait=0)
-    assert await until(lambda: has_ended(observer) or said(observer, "waits"), 20)
+    await until(lambda: has_ended(observer) or said(observer, "waits"), 20)
     free_disk(observer)
 
     async def is_settled():
         return has_ended(observer) or await observer.ready()
 
-    await until(is_settled, 20)
+    await within(is_settled, 20)
     net.say("exit code:", observer.process.poll(), last_said(observer))
     return not await observer.ready()
 

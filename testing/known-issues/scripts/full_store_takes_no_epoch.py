@@ -12,7 +12,7 @@ that weeks pass in a minute.
 import signal
 import subprocess
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, until, within
 from rigs.blocks import Key
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import report
@@ -42,7 +42,7 @@ async def case(net):
         **BY_RPC,
     )
     await net.start([node])
-    assert await until(lambda: follows(node, chain), 15), "no tip"
+    assert await within(lambda: follows(node, chain), 15), "no tip"
 
     async def burst(**shape):
         tip, net.head = chain.tip(), None
@@ -56,10 +56,10 @@ async def case(net):
     for number in range(901, 901 + opt("epochs", 35)):
         rpc.leaders(number + 1)
         chain.skip_to(number * length + 1000)
-        if not await until(lambda: follows(node, chain), 8):
+        if not await within(lambda: follows(node, chain), 8):
             break
         await burst(sets=opt("sets", 6), k=16)
-        await until(lambda: (number + 1) * length in stored(node), 3)
+        await within(lambda: (number + 1) * length in stored(node), 3)
     net.say(
         f"the chain is in epoch {number}; {len(stored(node))} epochs are stored, "
         f"{stored(node)[0] // length} to {stored(node)[-1] // length}"

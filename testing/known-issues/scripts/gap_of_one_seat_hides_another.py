@@ -2,7 +2,7 @@
 ancestors of later blocks, so each must end. Control: it misses nothing of seat 1.
 """
 
-from rigs.basics import now, opt, sleep, spans, until
+from rigs.basics import now, opt, sleep, spans, until, within
 from rigs.blocks import Block, Key
 from rigs.cluster import Node, User, main
 
@@ -25,8 +25,8 @@ async def case(net):
         heads[seat] = Block(keys[seat], slot, heads.get(seat), sets=1, k=2)
         if slot not in missed:
             net.send(heads[seat].sets[0].fragments, [node])
-    assert await until(lambda: slot in user.blocks and max(missed) in user.gaps(), 20)
-    await until(lambda: missed <= user.gaps(), 3)
+    await until(lambda: slot in user.blocks and max(missed) in user.gaps(), 20)
+    await within(lambda: missed <= user.gaps(), 3)
     print(f"ancestors without an event: {spans(missed - user.gaps())}")
     return missed - user.gaps()
 

@@ -6,7 +6,7 @@ In the control the route is there, and the address of `listen` is late instead.
 
 import asyncio
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.blocks import Key
 from rigs.cluster import Node, main
 from rigs.network import run_ip
@@ -38,7 +38,7 @@ async def case(net):
         while True:
             asyncio.ensure_future(node.start())
             await sleep(0.1)
-            await until(lambda: node.process.poll() is not None, 600)
+            await within(lambda: node.process.poll() is not None, 600)
             if node.process.returncode == 2:
                 return
             await sleep(1)
@@ -46,7 +46,7 @@ async def case(net):
     _service = asyncio.ensure_future(unit())
     await sleep(3)
     run_ip(late)
-    ready = await until(node.ready, 15)
+    ready = await within(node.ready, 15)
     net.say(
         f"ready: {ready}; exit code: {node.process.poll()}",
         "" if ready else (node.folder / "log").read_text()[-200:],

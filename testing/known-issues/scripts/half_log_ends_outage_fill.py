@@ -8,7 +8,7 @@ Options: log=4MiB
 
 import signal
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, within
 from rigs.chains import chain, leaders
 from rigs.cluster import User, main
 
@@ -32,7 +32,7 @@ async def case(net):
     chain(net, nodes)
     await sleep(5)
     await net.start([node])
-    is_whole = await until(lambda: missed <= set(tail.blocks), 45)
+    is_whole = await within(lambda: missed <= set(tail.blocks), 45)
     net.say(tail.account(missed), tail.exits)
     if not is_whole:
         await node.stop(signal.SIGTERM)

@@ -57,7 +57,7 @@ async def case(net):
             )
         return not await node.ready()
 
-    assert await until(unready, 40)
+    await until(unready, 40)
     await sleep(3)
     status, said = await node.status(), health(node)
     assert not status.get(2)

@@ -6,7 +6,7 @@ but names a false key for every slot. Then true blocks come.
   control=1      the second RPC is right
 """
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.blocks import Key, flat
 from rigs.cluster import Consumer, Node, light, main
 from rigs.commands import do_rpcs_disagree, report, said
@@ -24,7 +24,7 @@ async def case(net):
     light(net)
     node = Node(net, "node", rpc=[first.url, second.url], slot_ms=400, **BY_RPC)
     await net.start([node])
-    assert await until(lambda: 6000 in stored(node), 30)
+    await until(lambda: 6000 in stored(node), 30)
 
     async def stakes():
         epoch = next(it for it in (await report(node))["epochs"] if it["first_slot"] == 5000)
@@ -33,19 +33,19 @@ async def case(net):
     async def are_stakes_right():
         return (await stakes())[0] == len(staked)
 
-    assert await until(are_stakes_right, 30)
+    await until(are_stakes_right, 30)
     first.is_up, second.is_up = False, True
-    assert CONTROL or await until(lambda: do_rpcs_disagree(node), 60)
+    assert CONTROL or await within(lambda: do_rpcs_disagree(node), 60)
     start = chain.tip()
     consumer = Consumer(node, "--from-slot", start)
 
     for slot in range(start + 4, start + 14):
         await chain.at(slot)
         net.send(flat(net.block(slot, sets=2, k=4)), [node])
-    has_all = await until(lambda: set(net.signed) <= set(consumer.blocks), 10)
+    has_all = await within(lambda: set(net.signed) <= set(consumer.blocks), 10)
     net.say(consumer.account(net.signed), net.crashes, *said(node, "an RPC's")[-1:])
     if opt("judge", "blocks") == "stakes":
-        are_right = await until(are_stakes_right, 20)
+        are_right = await within(are_stakes_right, 20)
         net.say(f"of {len(staked)} staked keys, the node knows (keys, stake):", await stakes())
         return not (has_all and are_right)
     return not has_all or net.crashes

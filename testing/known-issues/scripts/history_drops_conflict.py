@@ -5,7 +5,7 @@ second member has.
 With `control=1` that block has one such ancestor.
 """
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, until, within
 from rigs.blocks import Block, Key, flat
 from rigs.cluster import Consumer, Node, main
 
@@ -31,10 +31,10 @@ async def case(net):
     last = slot + 3 - CONTROL
     for s in range(slot + 1, last):
         ours, theirs = await give(Block(key, s, ours), [a]), await give(Block(key, s, theirs), [b])
-    assert await until(lambda: last - 1 in reader.blocks and last - 1 in at_b.blocks, 10)
+    await until(lambda: last - 1 in reader.blocks and last - 1 in at_b.blocks, 10)
     net.heal()
     child = await give(Block(key, last, theirs), [a, b])
-    assert await until(lambda: last in reader.blocks and last in at_b.blocks, 10)
+    await until(lambda: last in reader.blocks and last in at_b.blocks, 10)
     await give(Block(key, last, ours), [a, o])
 
     def logged():
@@ -46,7 +46,7 @@ async def case(net):
             }
         )
 
-    assert await until(lambda: logged() == list(range(slot + 1, last + 1)), 40), logged()
+    assert await within(lambda: logged() == list(range(slot + 1, last + 1)), 40), logged()
     code, lines, error = await o.command("history", slot, last)
     assert code == 0 and any(e.get("id") == child.id for e in lines), (lines, error)
     net.say(

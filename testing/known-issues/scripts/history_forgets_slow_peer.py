@@ -30,7 +30,7 @@ async def case(net):
         held = (holder, old[-1]), (slow, other)
         return not any([(await node.command("fetch", it.slot, it.id))[0] for node, it in held])
 
-    assert await until(are_held, 20)
+    await until(are_held, 20)
     if not CONTROL:
         slow.process.send_signal(signal.SIGSTOP)
     call = asyncio.ensure_future(caller.command("history", other.slot, other.slot))

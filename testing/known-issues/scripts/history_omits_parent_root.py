@@ -3,7 +3,7 @@ must give it with that slot's block.
 `control=1` makes the conflict an equivocation.
 """
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.blocks import Block, Key, flat
 from rigs.cluster import Consumer, Node, main
 
@@ -25,7 +25,7 @@ async def case(net):
     child = await give(Block(key, slot + 1, parent if CONTROL else Block(key, slot, None)))
     if CONTROL:
         await give(Block(key, slot + 1, parent))
-    logged = await until(
+    logged = await within(
         lambda: [
             e["kind"]
             for e in reader.events

@@ -8,7 +8,7 @@ Options: blocks=31000 role=host|read
 
 import signal
 
-from rigs.basics import CONTROL, FIRST, opt, until
+from rigs.basics import CONTROL, FIRST, opt, until, within
 from rigs.blocks import Key, Version
 from rigs.cluster import Node, main, write_leaders
 from rigs.readers import Program
@@ -22,7 +22,7 @@ async def case(net):
     open_ports(net, [node])
     await node.start()
     await node.set_tip(FIRST)
-    assert await until(node.ready, 10)
+    await until(node.ready, 10)
     follower = Program(
         net,
         "follow",
@@ -43,14 +43,14 @@ async def case(net):
 
     for slot in range(FIRST, FIRST + count, 100):
         await lead(range(slot, slot + 100))
-    assert await until(lambda: printed() == count, 30), f"{printed()} blocks: {follower.errors()}"
+    assert await within(lambda: printed() == count, 30), f"{printed()} blocks: {follower.errors()}"
     net.say(f"the follower has {count} blocks")
     if not CONTROL:
         await node.stop(signal.SIGTERM)
         await node.start()
-        assert await until(node.ready, 30)
+        await until(node.ready, 30)
     await lead(range(FIRST + count, FIRST + count + 10))
-    await until(lambda: printed() == count + 10, 20)
+    await within(lambda: printed() == count + 10, 20)
     net.say(
         f"it has {printed() - count} of 10 later blocks; exit code {follower.code}; it said: "
         f"{follower.errors().splitlines()[-1:]}"

@@ -6,7 +6,7 @@ light. control=1: `memory-limit` is above the whole process. host=PATH takes a b
 
 from pathlib import Path
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, until, within
 from rigs.builds import program
 from rigs.cluster import main
 from rigs.commands import Box
@@ -20,8 +20,8 @@ async def case(net):
     net.schedule(lambda slot: node.key)
     node.save()
     host = Program(net, "host", HOST, node.toml, opt("mib", 4096), opt("growth", 8))
-    assert await until(lambda: host.lines, 120), host.errors()
-    assert await until(node.ready, 20)
+    assert await within(lambda: host.lines, 120), host.errors()
+    await until(node.ready, 20)
     first = net.tip() + 10
     readers = [Reader(node, "follow", "--from-slot", first, *more) for more in ([], ["--early"])]
     sent = {}

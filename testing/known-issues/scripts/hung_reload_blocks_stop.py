@@ -10,7 +10,7 @@ import os
 import signal
 import subprocess
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, within
 from rigs.blocks import Key
 from rigs.chains import give
 from rigs.cluster import Node, User, main
@@ -28,7 +28,7 @@ async def case(net):
         await sleep(2)
         node.process.terminate()
         node.process.send_signal(signal.SIGINT)
-        await until(lambda: node.process.poll() is not None, 30)
+        await within(lambda: node.process.poll() is not None, 30)
         net.say("exit code", node.process.poll())
         return node.process.poll() is None
     subprocess.Popen(["cp", net.folder / "schedule.json", pipe])
@@ -44,7 +44,7 @@ async def case(net):
     await give(net, net.block(net.tip()), node)
     net.say(
         "blocks still come:",
-        await until(lambda: bool(user.blocks), 3),
+        await within(lambda: bool(user.blocks), 3),
         "| ready:",
         await node.ready(),
     )
@@ -53,7 +53,7 @@ async def case(net):
     node.process.send_signal(signal.SIGTERM)
     await sleep(1)
     node.process.send_signal(signal.SIGINT)
-    has_ended = await until(lambda: node.process.poll() is not None, 30)
+    has_ended = await within(lambda: node.process.poll() is not None, 30)
     net.say(
         (
             f"exit code {node.process.poll()}; the API answers: {bool(await node.status())}; "

@@ -11,7 +11,7 @@ import os
 import subprocess
 
 from rigs.api import Stock
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, within
 from rigs.blocks import Key
 from rigs.chains import give
 from rigs.cluster import Node, User, main
@@ -35,10 +35,10 @@ async def case(net):
         await net.at(first + count)
         block = net.block(first + count)
         await give(net, block, node)
-        is_live = await until(lambda: block.slot in user.blocks, 5)
+        is_live = await within(lambda: block.slot in user.blocks, 5)
         new = Stock(node, block.slot)
         is_served, (code, _, _) = await asyncio.gather(
-            until(lambda: bool(new.ended()), 20),
+            within(lambda: bool(new.ended()), 20),
             node.command("fetch", block.slot, block.id, patience=20),
         )
         new.close()

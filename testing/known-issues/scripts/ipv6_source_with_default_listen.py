@@ -8,7 +8,7 @@ control=1 sets `listen = "[::]:8002"`.
 
 import asyncio
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.cluster import main
 from rigs.commands import cli, needs_no_repair, report, warnings
 from rigs.joining import Epochs
@@ -36,10 +36,10 @@ async def case(net):
     Epochs(net, 1000, lambda epoch: {it.key: 100 for it in members})
     await net.start([a, b])
     await node.start()
-    assert await until(node.ready, 30)
+    await until(node.ready, 30)
     net.lead([a, b], sets=2, k=8)
 
-    if await until(lambda: needs_no_repair(node), 30):
+    if await within(lambda: needs_no_repair(node), 30):
         return False
     doctor, found = await asyncio.gather(cli(net, "doctor", "--config", node.toml), warnings(node))
     net.say("role:", await node.role(), (await report(node)).get("member"))

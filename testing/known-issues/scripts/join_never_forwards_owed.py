@@ -16,7 +16,7 @@ import signal
 import subprocess
 
 from rigs.api import epoch_request
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, until, within
 from rigs.blocks import Block, Key, flat
 from rigs.chains import chain, leaders, send_next
 from rigs.cluster import Consumer, Node, light, listing, main, write_leaders
@@ -39,7 +39,7 @@ async def case(net):
     await net.start([source, member, lone])
     behind = Consumer(lone)
     await send_next(net, [source, member], 2)
-    assert await until(lambda: net.head.slot in behind.blocks, 30)
+    await until(lambda: net.head.slot in behind.blocks, 30)
     await member.stop(signal.SIGTERM)
     await send_next(net, [source], 3, sets=20)
     before, slot = net.head.slot, net.head.slot + 1
@@ -48,12 +48,12 @@ async def case(net):
     net.send([f for one in true.sets[:-1] for f in one.fragments], [source])
     await net.start([member])
     tail = Reader(member, "tail", "--from-slot", slot)
-    assert await until(lambda: len(tail.of(slot, "range")) == sets - 1, 20)
+    await until(lambda: len(tail.of(slot, "range")) == sets - 1, 20)
     assert before not in behind.blocks
     named = net.leader[slot] if CONTROL else stranger
     assert await member.call("SetEpoch", epoch_request(slot, {named: 1}, [named]), 8)
     net.send(flat(Block(stranger, slot, None))[: opt("wrong", 1)], [member])
-    assert opt("early", 0) or await until(lambda: before in behind.blocks, 30)
+    assert opt("early", 0) or await within(lambda: before in behind.blocks, 30)
     await sleep(1)
     if hold := opt("hold", 0):
         live = chain(net, [source, member])
@@ -73,9 +73,9 @@ async def case(net):
         await sleep(0.3)
         net.send(flat(true), [member])
     chain(net, [source, member])
-    assert await until(lambda: tail.has(true), 20), tail.story(slot)
-    assert await until(lambda: before in behind.blocks, 30)
-    has_it = await until(lambda: slot in behind.blocks, 12)
+    assert await within(lambda: tail.has(true), 20), tail.story(slot)
+    await until(lambda: before in behind.blocks, 30)
+    has_it = await within(lambda: slot in behind.blocks, 12)
     net.say("the member:", tail.story(slot), "| behind it:", behind.account([slot]))
     return not has_it
 

@@ -4,7 +4,7 @@ Exit 1 if the node says that it is ready while it has none of their window. cont
 stake before too.
 """
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, until, within
 from rigs.blocks import Key
 from rigs.cluster import main
 from rigs.commands import report, why_not_ready
@@ -30,7 +30,7 @@ async def case(net):
     await sleep(8)
     await node.start()
     assert await node.call("SetEpoch", epochs.message(-1))
-    is_early = await until(node.ready, opt("pause", 2.0))
+    is_early = await within(node.ready, opt("pause", 2.0))
     blocks = (await report(node))["blocks"]
     net.say(
         "ready:",
@@ -41,7 +41,7 @@ async def case(net):
     )
     for epoch in 0, 1:
         assert await node.call("SetEpoch", epochs.message(epoch))
-    assert await until(node.ready, 20)
+    await until(node.ready, 20)
     await sleep(5)
     net.say("later it has", (await report(node))["blocks"], "of", len(net.signed))
     return is_early and not blocks

@@ -12,7 +12,7 @@ import json
 import shutil
 import subprocess
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.chains import leaders, send, send_blocks
 from rigs.cluster import Consumer, Node, main, short
 from rigs.commands import verify
@@ -60,14 +60,14 @@ async def case(net):
     try:
         is_told = True
         if source == "fragments" and not CONTROL:
-            is_told = await until(lambda: fresh.abandoned().get(slot) == "lost", 5)
+            is_told = await within(lambda: fresh.abandoned().get(slot) == "lost", 5)
             send(net, net.head, [node])
 
         def is_followed():
             events = map(json.loads, output.read_text().split("\n")[:-1])
             return any((e["event"], e.get("slot")) == ("block", slot) for e in events)
 
-        has_come = await until(lambda: slot in fresh.blocks and is_followed(), 30)
+        has_come = await within(lambda: slot in fresh.blocks and is_followed(), 30)
     finally:
         follower.kill()
     before, after = by_seq(tail), by_seq(fresh)

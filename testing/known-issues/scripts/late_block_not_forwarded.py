@@ -4,7 +4,7 @@ until the slot has left the member's window, so the member gets it as `late`.
 Exit 1 if the node behind the member never gets the block. In the control the cut lasts 1 s.
 """
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, until, within
 from rigs.chains import TINY, chain, leaders, send
 from rigs.cluster import Node, User, main
 
@@ -27,11 +27,11 @@ async def case(net):
     if CONTROL:
         await sleep(1)
     else:
-        assert await until(lambda: slot in near.gaps(), 30)
+        await until(lambda: slot in near.gaps(), 30)
         await net.at(slot + 20)
     net.heal()
-    assert await until(lambda: slot in near.blocks, 30)
-    came = await until(lambda: slot in far.blocks, 5)
+    await until(lambda: slot in near.blocks, 30)
+    came = await within(lambda: slot in far.blocks, 5)
     net.say(far.account([slot]))
     return not came
 

@@ -8,7 +8,7 @@ the proof comes after X. Needs root.
 
 import signal
 
-from rigs.basics import CONTROL, FIRST, SLOT_S, now, sleep, until
+from rigs.basics import CONTROL, FIRST, SLOT_S, now, sleep, until, within
 from rigs.blocks import Block
 from rigs.chains import TINY, chain, leaders, send
 from rigs.cluster import User, main, short
@@ -41,14 +41,14 @@ async def case(net):
             assert await b.submit([f for one in big.sets[at : at + 500] for f in one.fragments], 30)
         net.send(big.sets[0].fragments + ys[0].sets[0].fragments, [node])
         net.send(ys[0].sets[0].fragments + ys[1].sets[0].fragments, [c])
-        assert await until(lambda: x in at_b.blocks, 10)
+        await until(lambda: x in at_b.blocks, 10)
         # A cut-off member ends no slot, so it needs a peer that has neither.
         await c.stop(signal.SIGTERM)
         c.data.rename(c.folder / "kept")
         net.heal("c")
         await c.start()
         chain(net, nodes)
-        assert await until(lambda: {x, y} <= set(user.abandoned()), 30), short(user)
+        assert await within(lambda: {x, y} <= set(user.abandoned()), 30), short(user)
         await sleep(10)
         await c.stop(signal.SIGTERM)
         c.wipe()
@@ -56,14 +56,14 @@ async def case(net):
         drive.tell("flush 60000")
         net.heal("b")
         mark = big.sets[40].fragments[0][200:232]
-        assert await until(
+        assert await within(
             lambda: (
                 x in user.blocks if CONTROL else any(mark in p.read_bytes() for p in segments(node))
             ),
             60,
         ), "X did not come"
         await c.start()
-        assert await until(
+        assert await within(
             lambda: x in user.blocks and any(e["event"] == "conflict" for e in user.events), 60
         ), short(user, ("range", "block"))
         order = short(user, ("range", "block"))
@@ -92,7 +92,7 @@ async def case(net):
         is_given = await ask()
         await node.stop(signal.SIGTERM)
         await node.start()
-        assert await until(node.ready, 40)
+        await until(node.ready, 40)
         net.say("after a restart:")
         return not (await ask() and is_given)
 

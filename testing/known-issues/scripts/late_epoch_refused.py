@@ -70,7 +70,7 @@ async def case(net):
     assert (c.started, turn) not in taken
     if how == "wipe":
         await c.start()
-        assert await until(lambda: (c.started, turn) in taken, 8)
+        await until(lambda: (c.started, turn) in taken, 8)
         await net.at(turn - 14 if control else turn + 8)
         await c.stop()
         c.wipe()

@@ -5,7 +5,7 @@ Exit 1 if it gets `late` for a block that the node can't give.
 control=1: it starts before that trim.
 """
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, until, within
 from rigs.chains import chain, give, leaders
 from rigs.cluster import Consumer, main, short
 
@@ -27,10 +27,10 @@ async def case(net):
     # Without its list the node does not wait for its peer, and so gives the gap.
     await node.start(peers=None)
     feeding = chain(net, to)
-    assert await until(lambda: missed.slot in first.gaps(), 30), short(first)
+    assert await within(lambda: missed.slot in first.gaps(), 30), short(first)
     await node.stop()
     await net.start(nodes)
-    assert await until(lambda: missed.slot in first.blocks, 40), short(first)
+    assert await within(lambda: missed.slot in first.blocks, 40), short(first)
     feeding.cancel()
 
     async def fetch():
@@ -42,7 +42,7 @@ async def case(net):
         await give(net, net.block(slot, sets=20), *nodes)
         await sleep(0.2)
     user = Consumer(node, name="oldest")
-    assert await until(lambda: net.head.slot in user.blocks, 10)
+    await until(lambda: net.head.slot in user.blocks, 10)
     await sleep(1)
     net.say(missed.slot, short(user, ("range", "block")))
     code, _, why = await fetch()

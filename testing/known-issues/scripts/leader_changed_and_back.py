@@ -16,7 +16,7 @@ import socket
 import subprocess
 
 from rigs.api import epoch_request
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.blocks import Block, Key, flat
 from rigs.chains import chain, leaders
 from rigs.cluster import Node, main, write_leaders
@@ -43,14 +43,14 @@ async def case(net):
     tail, follower = (Reader(node, it, "--from-slot", slot) for it in ("tail", "follow"))
     true = net.block(slot)
     await settle(node, flat(true)[: 32 if IS_SPLIT else None])
-    assert await until(lambda: tail.of(slot, "range" if IS_SPLIT else "block"), 10)
+    await until(lambda: tail.of(slot, "range" if IS_SPLIT else "block"), 10)
     named = net.leader[slot] if CONTROL else stranger
     assert await node.call("SetEpoch", epoch_request(slot, {named: 1}, [named]), 8)
     await settle(node, flat(Block(stranger, slot, None))[: JUDGE != "forward"])
     # Its block shows that the ledger has seen all of the above.
     await net.at(slot + 1)
     await settle(node, flat(child := net.block(slot + 1)))
-    assert await until(lambda: tail.has(child), 10)
+    await until(lambda: tail.has(child), 10)
     if JUDGE == "join":
         await node.stop(signal.SIGTERM)
         await net.start([node])
@@ -60,14 +60,14 @@ async def case(net):
     await net.at(slot + 2)
     chain(net, [node])
     last, new = net.tip() + opt("slots", 25), Reader(node, "follow", "--from-slot", slot)
-    assert await until(lambda: tail.of(last, "block"), 120)
+    await until(lambda: tail.of(last, "block"), 120)
     with contextlib.suppress(BlockingIOError):
         while True:
             forwarded[sink.recv(2000)[:1203]] += 1
     twice = sum(forwarded[it[:1203]] > 1 for it in flat(true))
     lines = (await node.command("history", slot, slot))[1]
     history = [it["id"] for it in lines if it["event"] == "block"]
-    is_followed = await until(lambda: follower.has(true) and new.has(true), 20)
+    is_followed = await within(lambda: follower.has(true) and new.has(true), 20)
     for reader in (tail, follower, new):
         net.say(reader.story(slot), "| has the child:", reader.has(child))
     lates = [it for it in tail.of(slot, "late") if it["id"] == true.id]

@@ -8,7 +8,7 @@ Options: patience=35 control=1
 
 import asyncio
 
-from rigs.basics import now, opt, until
+from rigs.basics import now, opt, within
 from rigs.chains import leaders
 from rigs.cluster import Consumer, Net, main
 from rigs.mock_peer import Mock, Request, Tls, holding, honest, page, serve, sign
@@ -40,7 +40,7 @@ async def case(net: Net) -> bool:
     await net.start([node])
     leading, began = asyncio.ensure_future(lead()), now()
     tail = Consumer(node, "--from-slot", skipped, fill=True)
-    is_whole = await until(lambda: owed <= set(tail.blocks), opt("patience", 35))
+    is_whole = await within(lambda: owed <= set(tail.blocks), opt("patience", 35))
     leading.cancel()
     net.say(tail.account(owed), f"after {now() - began:.1f} s")
     return not is_whole

@@ -7,7 +7,7 @@ lists nothing.
 Options: lies=1 how=silent|busy patience=60
 """
 
-from rigs.basics import CONTROL, now, opt, until
+from rigs.basics import CONTROL, now, opt, within
 from rigs.chains import chain_to, leaders
 from rigs.cluster import Consumer, main
 from rigs.mock_peer import CATCHING_UP, Mock, Whole, serve
@@ -37,7 +37,7 @@ async def case(net):
     await net.at(max(wanted) + 14)
     await net.start([node])
     fill, began = Consumer(node, "--from-slot", first, fill=True), now()
-    await until(lambda: wanted <= set(fill.blocks), opt("patience", 60))
+    await within(lambda: wanted <= set(fill.blocks), opt("patience", 60))
     net.say(f"after {now() - began:.0f} s,", fill.account(wanted))
     assert (await node.command("fetch", skipped.stop, net.signed[skipped.stop].id))[0] == 0
     return not wanted <= set(fill.blocks)

@@ -18,7 +18,7 @@ async def case(net):
 
     async def blocks(count, readers):
         await send_next(net, both, count, **TINY)
-        assert await until(lambda: all(net.head.slot in it.blocks for it in readers), 10)
+        await until(lambda: all(net.head.slot in it.blocks for it in readers), 10)
 
     await blocks(2, logs)
     await send_next(net, both if CONTROL else [b], 1, **TINY)

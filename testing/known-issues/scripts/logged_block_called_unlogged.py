@@ -29,7 +29,7 @@ async def case(net):
     for place in range(len(blocks)):
         block = blocks[place if CONTROL else place ^ 3]
         assert await node.submit([it for one in block.sets for it in one.fragments], 20)
-        assert await until(lambda: block.slot in tail.blocks, 20)
+        await until(lambda: block.slot in tail.blocks, 20)
     follower.send_signal(signal.SIGCONT)
     given, missing = {}, set()
     while len(given) < len(blocks):

@@ -8,7 +8,7 @@ New connections work throughout. control=1: the proxy hangs up, or the client ha
 import asyncio
 import subprocess
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, until, within
 from rigs.cluster import Node, light, main
 
 HOW = opt("how", "proxy")
@@ -53,7 +53,7 @@ async def case(net):
     await sleep(1)
     # HTTP/2 tells of free room after 4 MiB, so the next block makes the client speak.
     block = await give(sets=85 if HOW == "firewall" else 3, k=32)
-    assert await until(lambda: has(block), 10)
+    await until(lambda: has(block), 10)
     if HOW == "firewall":
         lines = subprocess.check_output(["ss", "-Htn", "dport", "=", ":8010"], text=True)
         backs = [int(lines.split()[3].split(":")[1])]
@@ -66,7 +66,7 @@ async def case(net):
     if CONTROL and fronts:
         fronts[0].close()
     began, block = now(), await give()
-    went_on = await until(lambda: has(block), opt("wait", 75))
+    went_on = await within(lambda: has(block), opt("wait", 75))
     net.say(
         "the next block came:",
         went_on,

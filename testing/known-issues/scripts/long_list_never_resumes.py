@@ -9,7 +9,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.cluster import main
 from rigs.long_list import LongList
 from rigs.remote import API_PORT, remote_flags
@@ -36,13 +36,13 @@ async def case(net):
     for line in lines:
         subprocess.run(["tc", *line.split()], check=True)
     await rig.lead(nodes)
-    assert await until(rig.has_head, 60)
+    await until(rig.has_head, 60)
     node = nodes[0]
     await node.stop(signal.SIGTERM)
     await node.start()
-    assert await until(node.ready, 30)
+    await until(node.ready, 30)
     await rig.lead(nodes)
-    went_on = await until(rig.has_head, 90 if len(nodes) == 1 else 270)
+    went_on = await within(rig.has_head, 90 if len(nodes) == 1 else 270)
     net.say("the next block came:", went_on, "| it said:", follower.errors().splitlines()[-3:])
     return not went_on
 

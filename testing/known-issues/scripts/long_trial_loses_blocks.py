@@ -4,7 +4,7 @@ The feed is cut for 80 s, and then comes back for three turns.
 Exit 1 if a block of those is lost (RP5). control=1: both RPCs are right.
 """
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.blocks import Key
 from rigs.cluster import Consumer, Node, light, main
 from rigs.commands import said
@@ -33,7 +33,7 @@ async def case(net):
     for slot in [it for it in range(chain.tip() + 1, 6000) if chain[it] is heard][:12]:
         await chain.at(slot)
         net.send(net.block(slot, sets=1, k=4).sets[0].fragments, [node])
-    has_all = await until(lambda: len(consumer.blocks) == 12, 5)
+    has_all = await within(lambda: len(consumer.blocks) == 12, 5)
     net.say(len(consumer.blocks), "of 12 blocks;", *said(node, "an RPC")[-2:])
     return not has_all
 

@@ -9,7 +9,7 @@ Exit 1 if fetch says `not_found`, or History names a gap for it. A delay or a re
 
 import asyncio
 
-from rigs.basics import CONTROL, now, opt, until
+from rigs.basics import CONTROL, now, opt, until, within
 from rigs.blocks import Block, flat
 from rigs.builds import release
 from rigs.chains import TINY, chain, leaders
@@ -33,7 +33,7 @@ async def case(net):
     async def start(*nodes):
         await asyncio.gather(*(it.start(OLD if it is old else None) for it in nodes))
         for node in nodes:
-            assert await until(node.ready, 30)
+            await until(node.ready, 30)
 
     await start(*members)
     logs, slot = [Consumer(it) for it in members], net.tip() - 20
@@ -42,29 +42,29 @@ async def case(net):
     net.cut([holder], [upstream, members[2]])
     for node in members:
         assert await node.submit(flat(block if node is holder else rival))
-    assert await until(lambda: all(slot in it.blocks for it in logs), 10)
+    await until(lambda: all(slot in it.blocks for it in logs), 10)
     net.heal()
     net.send(flat(net.head), members)
     chain(net, members)
     # Idle connections for transfers close after 5 s. An open one would wait out a short cut.
-    assert await until(lambda: len(logs[0].blocks) > opt("slots", 30), 40)
+    await until(lambda: len(logs[0].blocks) > opt("slots", 30), 40)
     await start(observer)
     await start(second)
 
     async def is_loop():
         return (await second.command("status"))[1][0].get("observers")
 
-    assert CONTROL or await until(is_loop, 30)
+    assert CONTROL or await within(is_loop, 30)
     net.cut([upstream], members[1:])
 
     async def is_unready():
         return not await upstream.ready()
 
-    assert not opt("late", 0) or await until(is_unready, 30)
+    assert not opt("late", 0) or await within(is_unready, 30)
     words = dict(fetch=block.id, history=slot + 1)
     name, began = opt("call", "fetch"), now()
     call = asyncio.ensure_future(observer.command(name, slot, words[name]))
-    await until(call.done, opt("cut", 4))
+    await within(call.done, opt("cut", 4))
     net.heal()
     code, lines, said = await call
     gaps = [it for it in lines if it.get("event") == "gap" and it.get("id") == block.id]
@@ -73,7 +73,7 @@ async def case(net):
     async def is_given():
         return (await observer.command("fetch", slot, block.id))[0] == 0
 
-    assert await until(is_given, 30)
+    await until(is_given, 30)
     return "was found" in said or gaps
 
 

@@ -9,7 +9,7 @@ of 256 MiB from the first start.
 import asyncio
 import signal
 
-from rigs.basics import now, opt, sleep, until
+from rigs.basics import now, opt, sleep, within
 from rigs.big_blocks import Big
 from rigs.cluster import Consumer, Node, main
 from rigs.disks import Drive
@@ -33,7 +33,7 @@ async def case(net):
         await sleep(1)
         await node.stop(signal.SIGTERM)
         drive.tell("flush", 25_000)
-        assert await node.start(log_limit="256MiB") and await until(node.ready, 20)
+        assert await node.start(log_limit="256MiB") and await within(node.ready, 20)
         tail, sent = Consumer(node, "--from-slot", slot + 1), {}
         for _ in range(20):
             await net.at(slot := max(slot + 1, net.tip()))
@@ -43,7 +43,7 @@ async def case(net):
                 await sleep(0)
             sent[slot] = now()
             head.forget()
-        await until(lambda: set(sent) <= set(tail.blocks), 15)
+        await within(lambda: set(sent) <= set(tail.blocks), 15)
         drive.tell("flush", 0)
         delays = [
             round(tail.blocks[slot]["at"] - at, 1) if slot in tail.blocks else None

@@ -6,7 +6,7 @@ Exit 1 if a true block is lost, or `status` does not fail and name the second RP
   via=0.7.0   that release runs in the lull, and so stores a trial of the false leaders
 """
 
-from rigs.basics import opt, until
+from rigs.basics import opt, until, within
 from rigs.blocks import Block, flat
 from rigs.builds import release
 from rigs.cluster import Consumer, Node, light, main
@@ -23,10 +23,10 @@ async def case(net):
     light(net)
     node = Node(net, "node", rpc=[first.url, second.url], slot_ms=400, **BY_RPC)
     await node.start(OLDER)
-    assert await until(lambda: 6000 in stored(node), 30)
+    await until(lambda: 6000 in stored(node), 30)
     first.is_up, second.is_up = False, True
     await chain.at(chain.tip() + 40)
-    assert not OLDER or await until(lambda: said(node, "leaders are tried"), 60)
+    assert not OLDER or await within(lambda: said(node, "leaders are tried"), 60)
     if OLDER or opt("restart", 0):
         await node.stop()
         await net.start([node])
@@ -40,7 +40,7 @@ async def case(net):
     def has_all():
         return all(consumer.blocks.get(s, {}).get("id") == it.id for s, it in net.signed.items())
 
-    await until(has_all, 10)
+    await within(has_all, 10)
     findings = [it for it in (await report(node))["findings"] if it["name"] == "rpcs_disagree"]
     net.say(consumer.account(net.signed), findings)
     return not has_all() or f"disputed by {second.url}" not in str(findings)

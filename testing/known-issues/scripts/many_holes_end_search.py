@@ -11,7 +11,7 @@ import asyncio
 import json
 import signal
 
-from rigs.basics import FIRST, now, opt, sleep, until
+from rigs.basics import FIRST, now, opt, sleep, within
 from rigs.blocks import Block, Key
 from rigs.chains import TINY, give_tip, host, send
 from rigs.cluster import User, main
@@ -62,7 +62,7 @@ async def case(net):
     net.heal()
     await net.start([node])
     healed = now()
-    came = await until(lambda: fork.slot in tail.blocks, 60)
+    came = await within(lambda: fork.slot in tail.blocks, 60)
     net.say("the fork block came:", came, f"{now() - healed:.0f} s after the heal", tail.exits)
     assert any(
         line.get("id") == fork.id

@@ -2,7 +2,7 @@
 segment. Its subscriber must have them all 5 s after the last. Control: 25,000 blocks.
 """
 
-from rigs.basics import now, opt, sleep, until
+from rigs.basics import now, opt, sleep, within
 from rigs.blocks import Block, Key
 from rigs.cluster import Node, User, main, write_leaders
 
@@ -21,7 +21,7 @@ async def case(net):
         heads[seat] = Block(keys[seat], slot, heads.get(seat), sets=1, k=2)
         net.send(heads[seat].sets[0].fragments, [node])
         await sleep(0.005 * (seat == 0))
-    has_all = await until(lambda: len(user.blocks) == count, 5)
+    has_all = await within(lambda: len(user.blocks) == count, 5)
     print(f"the subscriber has {len(user.blocks)} of {count} blocks")
     assert (await node.status())[15] == count
     return not has_all

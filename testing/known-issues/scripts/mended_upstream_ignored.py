@@ -6,7 +6,7 @@ control=1: the dead upstream is named second.
 
 import signal
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.blocks import Key
 from rigs.chains import leaders
 from rigs.cluster import User, main, write_leaders
@@ -37,10 +37,10 @@ async def case(net):
     user, theirs = User(observer, "--from-slot", first), User(live, "--from-slot", first)
     await net.at(first + 34)
     last = first + 31
-    assert await until(lambda: not lacking(net, theirs, first, last), 5), (
+    assert await within(lambda: not lacking(net, theirs, first, last), 5), (
         "the upstream lacks blocks"
     )
-    await until(lambda: not lacking(net, user, first, last), opt("wait", 60))
+    await within(lambda: not lacking(net, user, first, last), opt("wait", 60))
     net.say(account(net, user, first, last))
     await show(observer)
     return lacking(net, user, first, last)

@@ -6,7 +6,7 @@ Options: down=4 (epochs of 40 slots). control=1: down for two epochs.
 
 import signal
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import report
 from rigs.epochs import AgaveRpc, Chain, as_member, stored
@@ -30,7 +30,7 @@ async def case(net):
     await chain.at((first + (2 if CONTROL else opt("down", 4))) * chain.epoch + chain.epoch // 4)
     await away.start()
     owed = list(net.signed)
-    await until(lambda: set(owed) <= set(consumer.blocks), opt("wait_s", 90))
+    await within(lambda: set(owed) <= set(consumer.blocks), opt("wait_s", 90))
     leading.cancel()
     assert set(owed) <= set(witness.blocks), witness.account(owed)
     net.say(

@@ -12,7 +12,7 @@ control=1 has this build on every node, except with subject=upgrade.
 import asyncio
 import signal
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.blocks import Block, flat
 from rigs.builds import LAST_RELEASE, release
 from rigs.chains import send
@@ -47,7 +47,7 @@ class Cluster:
         self.net, self.members, self.disputed = net, {it.key: it for it in members}, None
 
     async def expect(self, what, holds):
-        if not await until(holds, PATIENCE_S):
+        if not await within(holds, PATIENCE_S):
             raise Broken(f"this never happened: {what}")
         self.net.say(what)
 
@@ -187,7 +187,7 @@ class Upgrade(Cluster):
                 assert await node.submit(flat(self.net.block(slot, k=32)), PATIENCE_S)
                 # A block that only its leader has would be lost with that node's log.
                 tails = [it for it in self.net.consumers if it.node is not node]
-                assert await until(
+                await until(
                     lambda slot=slot, tails=tails: any(slot in it.blocks for it in tails),
                     PATIENCE_S,
                 )

@@ -8,7 +8,7 @@ Exit 1 if the two share no name for one of the three. control=1 has this build o
 import asyncio
 import contextlib
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, within
 from rigs.builds import LAST_RELEASE, release
 from rigs.chains import leaders
 from rigs.cluster import light, main
@@ -53,7 +53,7 @@ async def case(net):
     for caller, callee in (new, old), (old, new):
         await caller.command("fetch", net.tip() - 1, "11" * 32)
         offered = offers[caller.host]
-        await until(lambda: len(set(map(purpose, offered))) == 3, 40)
+        await within(lambda: len(set(map(purpose, offered))) == 3, 40)
         shared = [name for name in sorted(offered) if await takes(callee, name)]
         net.say(f"{caller} offers {sorted(offered)}, and {callee} takes {shared}")
         lacking |= len(set(map(purpose, shared))) < 3

@@ -5,7 +5,7 @@ subject=new has the versions the other way round, and that leader names no subst
 Exit 1 unless every running member gets every block, once the leader can be asked for repair.
 """
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, within
 from rigs.blocks import flat
 from rigs.builds import LAST_RELEASE, release
 from rigs.cluster import Consumer, light, main
@@ -46,7 +46,7 @@ async def case(net):
     net.say("the leader sent datagrams of", sorted(sizes), "bytes")
     assert sizes and bool(sizes & set(SIGNED)) == is_old
     net.heal("records")
-    has_all = await until(lambda: all(net.signed.keys() <= it.blocks.keys() for it in tails), 40)
+    has_all = await within(lambda: all(net.signed.keys() <= it.blocks.keys() for it in tails), 40)
     net.say(*(it.account(net.signed) for it in tails))
     return not has_all or net.crashes
 

@@ -9,7 +9,7 @@ Options: members=3
 
 import signal
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, within
 from rigs.blocks import Key
 from rigs.cluster import main
 
@@ -28,7 +28,7 @@ async def case(net):
         async def is_found():
             return await n.role() == "member" and await n.ready()
 
-        found = await until(is_found, 30)
+        found = await within(is_found, 30)
         net.say(n, "moved:", await n.role(), (await n.status()).get(3, b"ready").decode())
         if not found:
             return True

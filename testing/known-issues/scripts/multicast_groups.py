@@ -11,7 +11,7 @@ import subprocess
 from pathlib import Path
 from urllib.request import ProxyHandler, build_opener
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, within
 from rigs.chains import leaders
 from rigs.cluster import Node, main
 
@@ -53,7 +53,7 @@ async def case(net):
     nodes[2].flags["listen"] = "[::]:9001" if HAS_IPV6 else "0.0.0.0:9001"
     await net.start(nodes)
     for rounds in 1, 2:
-        if not await until(have_all_joined, 30):
+        if not await within(have_all_joined, 30):
             net.say(f"not every node has joined: {ip('maddr show feed')}")
             return True
         for group in GROUPS:

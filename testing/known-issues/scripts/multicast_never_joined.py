@@ -6,7 +6,7 @@ Exit 1 if it lacks a block. control=1 forwards to its own address.
 
 import subprocess
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.chains import TINY, leaders, send
 from rigs.cluster import Consumer, Node, main
 
@@ -28,8 +28,8 @@ async def case(net):
         slot = net.tip() + 1
         await net.at(slot + 0.01)
         send(net, net.block(slot, **TINY), [hub])
-    assert await until(lambda: set(net.signed) <= set(at_hub.blocks), 10)
-    is_whole = await until(lambda: set(net.signed) <= set(tail.blocks), 5)
+    await until(lambda: set(net.signed) <= set(at_hub.blocks), 10)
+    is_whole = await within(lambda: set(net.signed) <= set(tail.blocks), 5)
     net.say(tail.account(net.signed))
     return not is_whole
 

@@ -6,7 +6,7 @@ In the control the first address refuses the connection.
 import socket
 import subprocess
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, within
 from rigs.chains import start_fed
 from rigs.cluster import Node, main
 from rigs.readers import Program
@@ -45,7 +45,7 @@ async def case(net):
         "--ca-file",
         folder / "api.pem",
     )
-    await until(client.blocks, 60)
+    await within(client.blocks, 60)
     net.say(f"{len(client.blocks())} blocks;", client.errors()[-300:])
     return not client.blocks()
 

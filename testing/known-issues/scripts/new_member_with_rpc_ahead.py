@@ -5,7 +5,7 @@ Exit 1 if its consumer lacks a block of the window from before its start, which 
 Options: far=600 wrong=20 (the slots until the RPC is mended) control=1 (the RPC is right)
 """
 
-from rigs.basics import opt, until
+from rigs.basics import opt, within
 from rigs.blocks import Key, flat
 from rigs.cluster import Consumer, Net, Node, main
 from rigs.rpc import MockRpc
@@ -33,7 +33,7 @@ async def case(net: Net) -> bool:
     await lead(opt("wrong", 20), nodes)
     rpc.error = 0
     await lead(8, nodes)
-    is_whole = await until(lambda: set(net.signed) <= set(tail.blocks), 3)
+    is_whole = await within(lambda: set(net.signed) <= set(tail.blocks), 3)
     net.say(tail.account(net.signed))
     return not is_whole
 

@@ -7,7 +7,7 @@ Exit 1 if it does not start and deliver a block. control=1 answers ENOSYS, as an
 import errno
 import sys
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, within
 from rigs.chains import chain, leaders
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import starts
@@ -52,7 +52,7 @@ async def case(net):
         return True
     chain(net, [node])
     tail = Consumer(node)
-    return not await until(lambda: tail.blocks, 10)
+    return not await within(lambda: tail.blocks, 10)
 
 
 main(case)

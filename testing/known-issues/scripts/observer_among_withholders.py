@@ -7,7 +7,7 @@ withhold. more=N makes N further observers withhold.
 
 import asyncio
 
-from rigs.basics import now, opt, sleep, until
+from rigs.basics import now, opt, sleep, within
 from rigs.cluster import Node, User, light, main
 
 
@@ -39,7 +39,7 @@ async def case(net):
     leading.cancel()
     await asyncio.wait([leading])
     slots = [it for it in net.signed if first <= it < net.tip()]
-    await until(lambda: all(slot in it.blocks for it in tails for slot in slots), 10)
+    await within(lambda: all(slot in it.blocks for it in tails for slot in slots), 10)
 
     def wait(tail, slot):
         came = tail.blocks[slot]["at"] if slot in tail.blocks else now() + 10

@@ -7,7 +7,7 @@ control=1 restarts in place of the reload.
 
 import signal
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, within
 from rigs.chains import leaders
 from rigs.cluster import main
 from rigs.commands import Box, report
@@ -40,7 +40,7 @@ async def case(net):
     async def is_wrong():
         return not await is_right()
 
-    is_faulty = not await until(is_right, 10) or await until(is_wrong, 5)
+    is_faulty = not await within(is_right, 10) or await within(is_wrong, 5)
     net.say("slots last", await length(), "ms, and should last", right)
     return is_faulty
 

@@ -6,7 +6,7 @@ restart, or else `status` must name the step. control=1 has the upstream go firs
 import signal
 
 import rigs.blocks
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.chains import chain, leaders
 from rigs.cluster import Consumer, main
 from rigs.commands import for_people, last_said
@@ -19,7 +19,7 @@ async def case(net):
     observer = Observer(net, "observer", upstream=keyed(upstream), owners=1, log_limit="64MiB")
     await net.start([upstream, observer])
     feed, tail = chain(net, [upstream]), Consumer(observer)
-    assert await until(lambda: len(tail.blocks) > 3, 20)
+    await until(lambda: len(tail.blocks) > 3, 20)
     feed.cancel()
     await tail.stop()
     rigs.blocks.CHAIN = upstream.flags["chain_version"] = 77
@@ -29,12 +29,12 @@ async def case(net):
         assert await node.start()
     chain(net, [upstream])
     theirs, tail = Consumer(upstream), Consumer(observer)
-    assert await until(lambda: theirs.blocks, 10)
-    if await until(lambda: tail.blocks, 15):
+    await until(lambda: theirs.blocks, 10)
+    if await within(lambda: tail.blocks, 15):
         return False
     await observer.stop(signal.SIGTERM)
     await observer.start()
-    if await until(lambda: tail.blocks, 15):
+    if await within(lambda: tail.blocks, 15):
         return False
     text = (await for_people(observer, "status"))[1]
     net.say(text[text.find("FAIL") :], last_said(observer))

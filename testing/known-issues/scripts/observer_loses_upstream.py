@@ -8,7 +8,7 @@ control=1: no restart; the upstream comes back at its old address; all members f
 
 import signal
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.chains import leaders
 from rigs.cluster import Node, User, main
 from rigs.observers import Observer, account, feed, keyed, lacking, show
@@ -34,7 +34,7 @@ async def case(net):
     observer = Observer(net, "observer", upstream=keyed(upstream), **small)
     await net.start([observer])
     user = User(observer, "--from-slot", net.tip() + 1)
-    assert await until(lambda: len(user.blocks) > 8, 20)
+    await until(lambda: len(user.blocks) > 8, 20)
 
     await upstream.stop()
     if HOW == "restart":
@@ -49,8 +49,8 @@ async def case(net):
         await net.start([upstream])
     first = net.tip() + 1
     witness = User(upstream, "--from-slot", first)
-    assert await until(lambda: first + 10 in witness.blocks, 30)
-    holds = await until(lambda: not lacking(net, user, first, first + 10), opt("wait", 45))
+    await until(lambda: first + 10 in witness.blocks, 30)
+    holds = await within(lambda: not lacking(net, user, first, first + 10), opt("wait", 45))
     net.say(account(net, user, first, net.tip() - 3))
     await show(observer)
     return not holds

@@ -6,7 +6,7 @@ restart=1: the upstream restarts with its new key meanwhile. wipe=1: the observe
 
 import signal
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.blocks import Key
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import gets_role, why_not_ready
@@ -27,14 +27,14 @@ async def case(net):
     chain.lead([first, second])
 
     async def rotate():
-        assert await until(lambda: upstream.set_identity(new), 10)
+        await until(lambda: upstream.set_identity(new), 10)
         assert await gets_role(upstream, "member", 10)
 
     await chain.at(126 * 40)
     is_cut = opt("way", "restart") == "cut"
     if is_cut:
         net.cut([observer], members)
-        assert await until(lambda: why_not_ready(observer), 20)
+        await until(lambda: why_not_ready(observer), 20)
     else:
         await observer.stop(signal.SIGTERM)
     if not CONTROL:
@@ -49,11 +49,11 @@ async def case(net):
     else:
         await observer.start()
     if CONTROL:
-        assert await until(observer.ready, 20)
+        await until(observer.ready, 20)
         await chain.at(chain.tip() + 5)
         await rotate()
     consumer = Consumer(observer, "--from-slot", chain.tip() + 5)
-    has_blocks = await until(lambda: len(consumer.blocks) > 10, 45)
+    has_blocks = await within(lambda: len(consumer.blocks) > 10, 45)
     net.say(len(consumer.blocks), "blocks;", await why_not_ready(observer))
     return not has_blocks
 

@@ -6,7 +6,7 @@ control=1: the observer is back before the rotation.
 
 import signal
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.blocks import Key
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import gets_role, why_not_ready
@@ -35,12 +35,12 @@ async def case(net):
     assert await spare.set_identity(old) and await gets_role(spare, "member", 10)
     await net.start([observer] * CONTROL)
     await chain.at(max(5040, chain.tip() + 5))
-    assert await until(lambda: spare.set_identity(new), 10)
-    assert await gets_role(spare, "member", 10) and await until(spare.ready, 40)
+    await until(lambda: spare.set_identity(new), 10)
+    assert await gets_role(spare, "member", 10) and await within(spare.ready, 40)
     if not observer.up:
         await observer.start()
     consumer = Consumer(observer, "--from-slot", chain.tip() + 5)
-    has_blocks = await until(lambda: len(consumer.blocks) > 10, 45)
+    has_blocks = await within(lambda: len(consumer.blocks) > 10, 45)
     net.say(len(consumer.blocks), "blocks;", await why_not_ready(observer))
     return not has_blocks
 

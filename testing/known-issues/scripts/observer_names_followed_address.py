@@ -6,7 +6,7 @@ Exit 1 if the observer gets no block. Control: there was no failover.
 
 import signal
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.chains import chain, leaders
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import warnings
@@ -25,7 +25,7 @@ async def case(net):
     await net.start([observer])
     user = Consumer(observer)
     chain(net, members + [spare])
-    assert await until(lambda: len(user.blocks) >= 5, 15), "the observer gets no blocks"
+    assert await within(lambda: len(user.blocks) >= 5, 15), "the observer gets no blocks"
 
     if not CONTROL:
         await member.stop()
@@ -37,7 +37,7 @@ async def case(net):
     await observer.start()
     await sleep(1)
     slot = max(net.signed)
-    has_block = await until(lambda: slot in user.blocks, 20)
+    has_block = await within(lambda: slot in user.blocks, 20)
     net.say(user.account(net.signed), "| ready:", await observer.ready())
     net.say([it["detail"] for it in await warnings(observer)])
     assert await member.ready() and await spare.ready()

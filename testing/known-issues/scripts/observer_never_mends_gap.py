@@ -5,7 +5,7 @@ id on that same observer gives. In the control the upstream keeps its disk.
 Options: window=25 patience=40
 """
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.cluster import Consumer, main
 from rigs.commands import for_people
 from rigs.observers import Observer, keyed
@@ -22,15 +22,15 @@ async def case(net):
     await net.start([node])
     tail = Consumer(node)
     net.lead(others, sets=1, k=4)
-    assert await until(lambda: len(tail.blocks) > 10, 60)
+    await until(lambda: len(tail.blocks) > 10, 60)
     await upstream.stop()
     if not CONTROL:
         upstream.wipe()
     await net.at(net.tip() + window + 20)
     await net.start([upstream])
     owed = {slot for slot in net.signed if slot >= min(tail.blocks)}
-    assert await until(lambda: owed <= set(tail.blocks) | tail.gaps(), 150)
-    await until(lambda: owed <= set(tail.blocks), opt("patience", 40))
+    await until(lambda: owed <= set(tail.blocks) | tail.gaps(), 150)
+    await within(lambda: owed <= set(tail.blocks), opt("patience", 40))
     net.say(tail.account(owed))
     print(*(it for it in (await for_people(node, "status"))[1].splitlines() if "FAIL" in it))
     lacking = owed - set(tail.blocks)

@@ -12,7 +12,7 @@ client that could fail over to a member. With control=1 it has no other upstream
 import asyncio
 import collections
 
-from rigs.basics import CONTROL, opt, sleep, spans, until
+from rigs.basics import CONTROL, opt, sleep, spans, within
 from rigs.cluster import Node, main
 from rigs.records import Recorder
 
@@ -44,7 +44,7 @@ async def case(net):
         fed = [[up for up in view["upstreams"] if not up["trouble"]] for view in views]
         return all(len(it) == (1 if CONTROL else 2) for it in fed)
 
-    assert await until(are_linked, 30), "it lacks an upstream"
+    assert await within(are_linked, 30), "it lacks an upstream"
     net.versions = collections.defaultdict(list)
     user = Recorder(net, "user", [observer, rest[0]], "follow")
     await sleep(5)

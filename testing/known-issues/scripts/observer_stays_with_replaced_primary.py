@@ -6,7 +6,7 @@ spare takes over. The observer must follow that failover.
 control=1: the old primary is killed after the takeover.
 """
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.chains import leaders
 from rigs.cluster import Node, User, main
 from rigs.commands import gets_role
@@ -30,7 +30,7 @@ async def case(net):
     await net.start([observer])
     user = User(observer, "--from-slot", net.tip() + 1)
     witness = User(spare, "--from-slot", net.tip() + 1)
-    assert await until(lambda: len(user.blocks) > 8, 20)
+    await until(lambda: len(user.blocks) > 8, 20)
 
     async def has_failed():
         if HOW == "disk":
@@ -39,20 +39,20 @@ async def case(net):
 
     if HOW == "cut":
         net.cut([primary], [*members[1:], spare])
-    assert await until(has_failed, 120)
+    await until(has_failed, 120)
     assert await spare.set_identity(primary.key)
     assert await gets_role(spare, "member", 10)
-    assert await until(spare.ready, 30)
+    await until(spare.ready, 30)
     net.say("the spare is the member, and is ready")
     if CONTROL:
         await primary.stop()
     first = net.tip() + 1
-    assert await until(lambda: first + 10 in witness.blocks, 20)
+    await until(lambda: first + 10 in witness.blocks, 20)
 
     async def has_followed():
         return await observer.ready() and not lacking(net, user, first, first + 10)
 
-    holds = await until(has_followed, opt("wait", 60))
+    holds = await within(has_followed, opt("wait", 60))
     net.say(account(net, user, first, net.tip() - 3), "; ready:", await observer.ready())
     await show(observer)
     return not holds

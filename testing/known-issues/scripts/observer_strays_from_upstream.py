@@ -12,7 +12,7 @@ Control: the upstream goes on running.
 
 import signal
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.chains import chain, leaders
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import has_role, warnings
@@ -43,7 +43,7 @@ async def case(net):
     await net.start([observer, *([observer_of(member)] if how == "full" else [])])
     user = Consumer(observer)
     chain(net, members + [second])
-    assert await until(lambda: len(user.blocks) >= 8, 15), "the observer gets no blocks"
+    assert await within(lambda: len(user.blocks) >= 8, 15), "the observer gets no blocks"
 
     if not CONTROL:
         if how == "back":
@@ -53,13 +53,13 @@ async def case(net):
         await net.start([upstream])
         if how == "back":
             assert await member.set_identity(member.key)
-        assert await until(lambda: has_role(member, "member"), 10) or how == "twin"
+        assert await within(lambda: has_role(member, "member"), 10) or how == "twin"
     net.say("roles:", await member.role(), await second.role())
 
     async def is_fed():
         await sleep(2)
         slot = max(net.signed)
-        has_it = await until(lambda: slot in user.blocks, opt("wait", 20))
+        has_it = await within(lambda: slot in user.blocks, opt("wait", 20))
         status = (await observer.command("status"))[1][0]
         net.say(user.account([s for s in net.signed if s <= slot]), "| ready:", status["ready"])
         net.say("  named", upstream.host, [it["detail"] for it in await warnings(observer)])

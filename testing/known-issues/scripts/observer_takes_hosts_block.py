@@ -4,7 +4,7 @@ Exit 1 if the observer says Ok, and no member has the block 30 s later. The cont
 spare.
 """
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, within
 from rigs.blocks import flat
 from rigs.cluster import Consumer, Node, main
 from rigs.observers import Observer, keyed
@@ -22,7 +22,7 @@ async def case(net):
     tail, block = Consumer(members[1]), net.block(net.tip())
     is_taken = await (spare if CONTROL else observer).submit(flat(block))
     assert is_taken or await member.submit(flat(block)), "the block itself is at fault"
-    has_spread = await until(lambda: tail.blocks, 30)
+    has_spread = await within(lambda: tail.blocks, 30)
     net.say("Ok:", is_taken, "| a member has it:", bool(has_spread))
     return not has_spread
 

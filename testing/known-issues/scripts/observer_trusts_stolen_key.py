@@ -7,7 +7,7 @@ delegate's key, gives the observer a false schedule and a block under it.
 Exit 1 if the observer's consumer gets that block.
 """
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.blocks import Key, flat
 from rigs.chains import write_schedule
 from rigs.cluster import Consumer, Node, main
@@ -54,7 +54,7 @@ async def case(net):
     for _ in range(20):
         await net.at(slot := net.tip() + 1)
         net.send(flat(net.block(slot)), [observer])
-    has_false_block = await until(lambda: user.blocks, 1)
+    has_false_block = await within(lambda: user.blocks, 1)
     net.say("false blocks:", len(user.blocks))
     assert has_false_block or await observer.ready(), (observer.folder / "log").read_text()
     return has_false_block

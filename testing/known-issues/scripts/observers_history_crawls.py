@@ -7,7 +7,7 @@ With `control=1` the observers feed nobody.
 Options: holes=20 observers=2
 """
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.cluster import Consumer, Node, main
 
 
@@ -40,13 +40,13 @@ async def case(net):
             [len(await upstreams(n)) == 3 + (len(watchers) - 1) * (not CONTROL) for n in watchers]
         )
 
-    assert await until(is_settled, 40), [await upstreams(n) for n in watchers]
+    assert await within(is_settled, 40), [await upstreams(n) for n in watchers]
     lacking = set(range(first + 1, last, 3))
     for slot in range(first, last + 8):
         net.send(net.block(slot, sets=1, k=4).sets[0].fragments, members * (slot not in lacking))
         await sleep(0.02)
-    assert await until(lambda: set(reader.blocks) == set(net.signed) - lacking, 20), reader.account(
-        net.signed
+    assert await within(lambda: set(reader.blocks) == set(net.signed) - lacking, 20), (
+        reader.account(net.signed)
     )
     took, is_right = {}, {}
     for n in members[0], o:

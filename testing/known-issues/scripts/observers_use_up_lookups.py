@@ -11,7 +11,7 @@ Options: others=10 down=1 patience=40
 import asyncio
 import os
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.chains import chain_to, leaders
 from rigs.cluster import Node, main
 from rigs.mock_peer import sign
@@ -49,7 +49,7 @@ async def case(net):
     net.heal()
     began = now()
     chain_to(net, lambda slot: members)
-    await until(lambda: follower.has(block), opt("patience", 40))
+    await within(lambda: follower.has(block), opt("patience", 40))
     has = follower.has(block)
     net.say(
         f"after {now() - began:.0f} s the follower has {len(follower.blocks())} blocks, and "

@@ -20,7 +20,7 @@ async def case(net):
         node.config |= dict(rpc=MockRpc(net).url, schedule=None, genesis_unix_ms=None)
     await net.start([node])
     block = net.block(net.tip())
-    assert await until(lambda: node.submit(flat(block)), 10)
+    await until(lambda: node.submit(flat(block)), 10)
     await sleep(1)
     await node.stop(signal.SIGTERM)
     config = ("--config", node.toml)

@@ -11,7 +11,7 @@ import asyncio
 import os
 import signal
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, until, within
 from rigs.big_blocks import Big, put
 from rigs.cluster import Consumer, Node, main
 from rigs.disks import give_disk
@@ -38,7 +38,7 @@ async def case(net):
             block.forget()
 
     asyncio.ensure_future(lead())
-    assert await until(lambda: len(list(node.data.glob("log/*.segment"))) >= 44, 110)
+    await until(lambda: len(list(node.data.glob("log/*.segment"))) >= 44, 110)
     sets = 600
     await node.stop(signal.SIGTERM)
     await node.start(log_limit="560MiB" if opt("control", 0) else "400MiB")
@@ -50,7 +50,7 @@ async def case(net):
     await node.start()
     await sleep(20)
     tail = Consumer(node, "--live")
-    goes_on = await until(lambda: len(tail.blocks) > 3, 10)
+    goes_on = await within(lambda: len(tail.blocks) > 3, 10)
     await node.stop()
     net.say(
         f"the log has {size()} MiB; blocks still come: {goes_on};",

@@ -5,7 +5,7 @@ Exit 1 if the member says that nobody has the block. With control=1, the peer ru
 knows that it is another block, so the member must say that.
 """
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, within
 from rigs.builds import release
 from rigs.chains import leaders, send_next
 from rigs.cluster import main
@@ -17,7 +17,7 @@ async def case(net):
     node, peer = nodes = net.members(2)
     await peer.start(None if CONTROL else release("0.7.0"))
     await node.start(rules="solana")
-    assert await until(node.ready, 30) and await until(peer.ready, 30)
+    assert await within(node.ready, 30) and await within(peer.ready, 30)
     await send_next(net, nodes, 1, sets=1, k=4)
     code, _, error = await node.command("fetch", net.head.slot, "11" * 32)
     net.say(error)

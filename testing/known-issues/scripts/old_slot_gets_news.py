@@ -19,7 +19,7 @@ import signal
 import socket
 import threading
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, within
 from rigs.blocks import Block, Key
 from rigs.cluster import Consumer, main
 
@@ -90,7 +90,7 @@ async def case(net):
     net.heal()
     if how == "rival":
         net.send(other.sets[0].fragments, [node])
-    is_told = await until(lambda: has("late" if how == "trimmed" else "conflict"), 40)
+    is_told = await within(lambda: has("late" if how == "trimmed" else "conflict"), 40)
     await sleep(2)
     leading.cancel()
     counts = [sum(fragment in forwarded for fragment in whole(block)) for block in versions]

@@ -8,7 +8,7 @@ control=1 runs on the clock from the first start.
 
 import signal
 
-from rigs.basics import CONTROL, FIRST, SLOT_S, opt, sleep, until
+from rigs.basics import CONTROL, FIRST, SLOT_S, opt, sleep, within
 from rigs.blocks import Key
 from rigs.cluster import Consumer, Node, main, own_chain
 from rigs.commands import report
@@ -26,11 +26,11 @@ async def case(net):
     configure(
         node, **own_chain(net), tip="clock", window_behind=20, rpc=None if CONTROL else rpc.url
     )
-    assert await launch(node) and await until(lambda: known_tip(node), 10)
+    assert await launch(node) and await within(lambda: known_tip(node), 10)
     await sleep(3)
     await node.stop(signal.SIGTERM)
     configure(node, rpc=None)
-    assert await launch(node) and await until(node.ready, 10)
+    assert await launch(node) and await within(node.ready, 10)
     consumer, cut = Consumer(node), None
     # A chain that few validators have adopted: one turn in four reaches the node. One block lacks
     # its last set.

@@ -7,7 +7,7 @@ at the second trim.
 import signal
 import subprocess
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, within
 from rigs.big_blocks import Big, put
 from rigs.chains import lone
 from rigs.cluster import main
@@ -47,7 +47,7 @@ async def case(net):
         raise AssertionError("no trim")
     tail.send_signal(signal.SIGCONT)
     subprocess.Popen(["cat"], stdin=tail.stdout, stdout=subprocess.DEVNULL)
-    await until(lambda: tail.poll() is not None, 4)
+    await within(lambda: tail.poll() is not None, 4)
     net.say(f"trim {trims}, at slot {slot}: tail's exit code is {tail.poll()}", errors.read_text())
     return tail.poll() is not None
 

@@ -5,7 +5,7 @@ control=1: it is closed for 2 s.
 
 import subprocess
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, until, within
 from rigs.chains import leaders
 from rigs.cluster import User, main
 from rigs.commands import for_people
@@ -37,7 +37,7 @@ async def case(net):
     async def is_fed():
         return "of 8 stripes" in (await for_people(upstream, "status"))[1]
 
-    fed = await until(is_fed, 30)
+    fed = await within(is_fed, 30)
     await sleep(4)
     waits = sorted(
         e["at"] - net.signed[s].made
@@ -48,7 +48,7 @@ async def case(net):
         f"fed: {fed}; the last blocks took {waits[len(waits) // 2] * 1000:.0f} ms at the median"
     )
     await show(observer)
-    if not fed and await until(is_fed, 60):
+    if not fed and await within(is_fed, 60):
         net.say(f"fed {now() - opened:.0f} s after the port was opened")
     return not fed
 

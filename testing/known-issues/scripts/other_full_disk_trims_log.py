@@ -5,7 +5,7 @@ control=1: the data folder's disk keeps its room.
 
 import shutil
 
-from rigs.basics import CONTROL, now, until
+from rigs.basics import CONTROL, now, within
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import run, served, warnings
 from rigs.disks import fill_disk, give_disk
@@ -36,7 +36,7 @@ async def case(net):
     if not CONTROL:
         fill_disk(node)
     last = net.tip() + 150
-    await until(lambda: not oldest.exists() or last in consumer.blocks, 90)
+    await within(lambda: not oldest.exists() or last in consumer.blocks, 90)
     await net.at(net.tip() + 10)
     got, said = await served(node, first)
     net.say(f"the log went from {before} to {mib()} MiB; it gives {len(got)} of 20 blocks", said)

@@ -9,7 +9,7 @@ import asyncio
 import collections
 import signal
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.blocks import Block
 from rigs.cluster import Consumer, Node, main
 from rigs.lone_holder import connect, fetch
@@ -33,7 +33,7 @@ async def case(net):
         genesis_unix_ms=net.genesis_ms + 160_000,
     )
     block, tail = Block(net.leader[slot], slot, None, sets=1, k=4), Consumer(node)
-    assert await node.submit(block.sets[0].fragments) and await until(lambda: tail.blocks, 10)
+    assert await node.submit(block.sets[0].fragments) and await within(lambda: tail.blocks, 10)
     await tail.stop()
     await node.stop(signal.SIGTERM)
     await net.start(net.nodes)
@@ -61,7 +61,7 @@ async def case(net):
         heir, slow = pair[turn % 2], members[3]
         slow.pause()
         await sleep(0.15)
-        assert CONTROL or await until(lambda: heir.set_identity(members[1].key), 20)
+        assert CONTROL or await within(lambda: heir.set_identity(members[1].key), 20)
         await sleep(opt("slow", 0.0))
         slow.resume()
     await sleep(3)

@@ -6,7 +6,7 @@ Exit 1 if the consumer lacks some of them 75 s after the restart. control=1 has 
 
 import signal
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, within
 from rigs.chains import chain, leaders
 from rigs.cluster import User, main
 
@@ -30,7 +30,7 @@ async def case(net):
     chain(net, nodes)
     await sleep(5)
     await net.start([node])
-    is_whole = await until(lambda: missed <= set(tail.blocks), 75)
+    is_whole = await within(lambda: missed <= set(tail.blocks), 75)
     net.say(tail.account(missed), tail.exits)
     return not is_whole
 

@@ -8,7 +8,7 @@ how=cut: the node itself is cut off for that long. In both controls the cut is s
 kills=3 kills the node meanwhile, and also fails on a `gap` for one of those blocks.
 """
 
-from rigs.basics import CONTROL, opt, sleep, spans, until
+from rigs.basics import CONTROL, opt, sleep, spans, until, within
 from rigs.cluster import Consumer, main
 from rigs.observers import Observer, keyed
 from rigs.readers import Reader
@@ -61,10 +61,10 @@ async def case(net):
         await node.stop()
         await net.start([node])
     await lead(KILLS)
-    assert await until(lambda: all(map(follower.has, net.signed.values())), 60)
+    await until(lambda: all(map(follower.has, net.signed.values())), 60)
     if KILLS:
         tail = Consumer(node)
-        await until(lambda: set(net.signed) <= set(tail.blocks), 30)
+        await within(lambda: set(net.signed) <= set(tail.blocks), 30)
         if gaps := tail.gaps() & set(net.signed):
             net.say("the stream has a gap for", spans(gaps))
             return gaps

@@ -8,7 +8,7 @@ restart=1: the observer then restarts, and reaches only the thief.
 
 import signal
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.blocks import Key, flat
 from rigs.chains import write_schedule
 from rigs.cluster import Consumer, Node, main
@@ -27,8 +27,8 @@ async def case(net):
     observer = Observer(net, "observer", upstream=keyed(stolen), **small)
     await net.start([observer])
     user, notes = Consumer(observer), observer.data / "upstream-notes"
-    assert await until(notes.exists, 30)
-    assert await until(lambda: all(it.host in notes.read_text() for it in others), 60)
+    await until(notes.exists, 30)
+    await until(lambda: all(it.host in notes.read_text() for it in others), 60)
 
     new = Node(net, "new", stolen.key, observers=1)
     if CONTROL:
@@ -37,12 +37,12 @@ async def case(net):
     if not CONTROL:
         assert await new.set_identity(stolen.key)
     assert await gets_role(new, "member", 10)
-    is_dropped = await until(lambda: said(observer, "has been replaced"), 45)
+    is_dropped = await within(lambda: said(observer, "has been replaced"), 45)
     net.say("the thief's role:", await stolen.role(), "; the observer has dropped it:", is_dropped)
 
     await stolen.stop()
     if opt("restart", 0):
-        await until(lambda: f"signer {stolen.key.text} 00" not in notes.read_text(), 10)
+        await within(lambda: f"signer {stolen.key.text} 00" not in notes.read_text(), 10)
         net.cut([observer], [*others, new])
         await observer.stop(signal.SIGTERM)
         assert await observer.start()

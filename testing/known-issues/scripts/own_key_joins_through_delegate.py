@@ -7,7 +7,7 @@ members. failover=1: the spare has taken over before.
 
 import signal
 
-from rigs.basics import CHAIN, CONTROL, opt, sleep, until
+from rigs.basics import CHAIN, CONTROL, opt, sleep, until, within
 from rigs.blocks import Key
 from rigs.chains import chain
 from rigs.cluster import Consumer, main
@@ -43,7 +43,7 @@ async def case(net):
     await net.start([spare])
     user, to = Consumer(spare), [(peers + [old])[0]]
     chain(net, to)
-    assert await until(lambda: len(user.blocks) >= 3, 10)
+    await until(lambda: len(user.blocks) >= 3, 10)
     if CONTROL:
         await old.stop(signal.SIGTERM)
     if opt("failover", 0):
@@ -54,10 +54,10 @@ async def case(net):
     else:
         delegate(new)
     await new.start()
-    if not await until(new.ready, 30):
+    if not await within(new.ready, 30):
         net.say("new:", await why_not_ready(new))
         return True
-    if not await until(lambda: has_role(new, "member"), 10):
+    if not await within(lambda: has_role(new, "member"), 10):
         net.say("set-identity:", await new.role(), bool(await new.set_identity(new.key)))
     if opt("failover", 0):
         net.say("drops the key:", bool(await spare.set_identity(spare.key)))
@@ -65,7 +65,7 @@ async def case(net):
     to[0] = (peers + [new])[0]
     await sleep(2)
     slot = max(net.signed)
-    has_block = await until(lambda: slot in user.blocks, 25)
+    has_block = await within(lambda: slot in user.blocks, 25)
     net.say(user.account(net.signed), "|", await why_not_ready(spare) or "ready")
     net.say(
         "new:",

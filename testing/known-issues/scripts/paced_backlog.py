@@ -9,7 +9,7 @@ control=1: its listed upload is 10Gbit, and not 20Mbit.
 import signal
 import subprocess
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.chains import chain, leaders, send_next
 from rigs.cluster import Consumer, Node, light, listing, main
 
@@ -32,20 +32,20 @@ async def case(net):
     await net.start([source, member, lone])
     tail, own, behind = Consumer(source), Consumer(member), Consumer(lone)
     await send_next(net, [source, member], 2)
-    assert await until(lambda: net.head.slot in behind.blocks, 30)
+    await until(lambda: net.head.slot in behind.blocks, 30)
     await member.stop(signal.SIGTERM)
     await send_next(net, [source], BLOCKS, sets=20)
-    assert await until(lambda: net.head.slot in tail.blocks, 30)
+    await until(lambda: net.head.slot in tail.blocks, 30)
     owed = set(list(net.signed)[2:])
     chain(net, [source, member], **({"sets": 20} if opt("busy", 0) else {}))
     await net.start([member])
-    assert await until(lambda: owed <= set(own.blocks), 60)
+    await until(lambda: owed <= set(own.blocks), 60)
     net.say("the member has caught up;", behind.account(owed))
     if HOW != "window":
-        await until(lambda: owed <= set(behind.blocks), 2)
+        await within(lambda: owed <= set(behind.blocks), 2)
         await member.stop(signal.SIGKILL if HOW == "kill" else signal.SIGTERM)
         await net.start([member])
-    has_all = await until(lambda: owed <= set(behind.blocks), 90 if HOW == "window" else 30)
+    has_all = await within(lambda: owed <= set(behind.blocks), 90 if HOW == "window" else 30)
     ages = [behind.blocks[it]["at"] - net.start_of(it) for it in owed & set(behind.blocks)]
     net.say(behind.account(owed), f"oldest came after {max(ages, default=0):.0f} s")
     return not has_all

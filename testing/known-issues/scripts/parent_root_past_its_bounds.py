@@ -5,7 +5,7 @@ which the host's root lets in. how=parent_first: the parent comes, then a chain 
 it, and then the child. Exit 1 if no `parent_root` is reported. control=1 has 20 blocks between.
 """
 
-from rigs.basics import FIRST, opt, sleep, until
+from rigs.basics import FIRST, opt, sleep, until, within
 from rigs.blocks import Block
 from rigs.chains import TINY, give_tip, host, leaders, send
 from rigs.cluster import Node, User, main
@@ -26,7 +26,7 @@ async def case(net):
         net.slot = one.slot
         await give_tip(net, [node])
         send(net, one, [node])
-        assert await until(lambda: one.slot in user.blocks, 10)
+        await until(lambda: one.slot in user.blocks, 10)
 
     parent, rival = block(FIRST, None), block(FIRST, None)
     head = child = block(FIRST + 1, rival)
@@ -39,14 +39,14 @@ async def case(net):
     if is_child_first:
         await node.set_root(FIRST - 1)
         send(net, parent, [node])
-        assert await until(lambda: FIRST in user.blocks, 10)
+        await until(lambda: FIRST in user.blocks, 10)
     else:
         await lead(child := block(net.slot + 1, rival))
 
     def is_reported():
         return any(e["event"] == "conflict" and e["slot"] == child.slot for e in user.events)
 
-    return not await until(is_reported, 5)
+    return not await within(is_reported, 5)
 
 
 main(case)

@@ -11,7 +11,7 @@ import contextlib
 import time
 from pathlib import Path
 
-from rigs.basics import CONTROL, now, opt, sleep, spans, until
+from rigs.basics import CONTROL, now, opt, sleep, spans, within
 from rigs.chains import chain, leaders
 from rigs.cluster import main
 from rigs.disks import Drive
@@ -40,7 +40,7 @@ async def pause(holder):
         time.sleep(0.02)
         return CONTROL or is_answering(holder) or holder.resume()
 
-    assert await until(hits, 60), "no pause fell in an answer"
+    assert await within(hits, 60), "no pause fell in an answer"
     await sleep(SECS)
     holder.resume()
 
@@ -66,7 +66,7 @@ async def run(net, holder, asker, third, drive):
     async def read_history():
         while not is_over.is_set():
             await asker.command("history", slots[0], slots[-1], patience=3)
-            await until(lambda: not holder.paused or is_over.is_set(), SECS + 5)
+            await within(lambda: not holder.paused or is_over.is_set(), SECS + 5)
 
     is_over = asyncio.Event()
     if drive:
@@ -80,7 +80,7 @@ async def run(net, holder, asker, third, drive):
         await pause(holder)
         is_over.set()
         await reader
-    assert await until(holder.ready, 30) and await until(asker.ready, 30)
+    assert await within(holder.ready, 30) and await within(asker.ready, 30)
     net.say("both are ready")
 
     async def ask(patience):
@@ -97,7 +97,7 @@ async def run(net, holder, asker, third, drive):
     async def is_given():
         return (await ask(5))[0] == 0
 
-    if await until(is_given, opt("wait", 60)):
+    if await within(is_given, opt("wait", 60)):
         net.say(f"they come {now() - began:.0f} s after both were ready")
     return code != 0 or given == "none" or took > 25
 

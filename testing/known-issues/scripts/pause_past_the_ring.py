@@ -9,7 +9,7 @@ import random
 import socket
 import time
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.blocks import Block, Key
 from rigs.cluster import Consumer, Node, main
 from rigs.network import metrics
@@ -37,7 +37,7 @@ async def outcomes(node):
 async def loses_blocks(net, node, packets):
     await node.start(tip="host", log_limit="256MiB", metrics=f"{node.host}:9102")
     await node.set_tip(SLOTS.stop)
-    assert await until(node.ready, 10)
+    await until(node.ready, 10)
     consumer, sender, began = Consumer(node), socket.socket(type=socket.SOCK_DGRAM), time.time()
     resumes_at = opt("resume", PACKETS)
     if not CONTROL:
@@ -53,10 +53,10 @@ async def loses_blocks(net, node, packets):
     async def is_counted():
         return sum((await outcomes(node)).values()) == len(packets)
 
-    assert await until(is_counted, 30)
+    await until(is_counted, 30)
     counts = await outcomes(node)
     assert "socket_drop" not in counts, "the buffers are too small for this pause"
-    is_whole = await until(lambda: len(consumer.blocks) == len(SLOTS), 10)
+    is_whole = await within(lambda: len(consumer.blocks) == len(SLOTS), 10)
     net.say(len(consumer.blocks), "blocks", counts)
     await consumer.stop()
     await node.stop()

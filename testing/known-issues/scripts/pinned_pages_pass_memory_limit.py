@@ -18,15 +18,12 @@ fragments that stay come together at the end of step 1. memory=256 runs it at th
 sync=1, step 3 is honest full load with one write that takes 1 s.
 """
 
-import atexit
 import ctypes
 import os
 import sys
 import time
 
 from rigs.load import LIAR, D, L, N, Net, Sets, bg, each, opt, third, until
-
-sys.excepthook = lambda *error: (sys.__excepthook__(*error), atexit._run_exitfuncs(), os._exit(2))
 
 limit, liars = opt("memory", 512), third(range(900, 1400))
 net = Net(lead_in=0, bad=liars, args=["--log-limit", "2GiB", "--memory-limit", f"{limit}MiB"])

@@ -20,7 +20,7 @@ import json
 import random
 import signal
 
-from rigs.basics import SLOT_S, now, opt, sleep, spans, until
+from rigs.basics import SLOT_S, now, opt, sleep, spans, within
 from rigs.blocks import Block
 from rigs.chains import leaders
 from rigs.cluster import Node, main
@@ -118,7 +118,7 @@ async def disturb(net, node, drive, users, fault, faults):
         net.heal()
         tail = next(user for user in users if user.name == "tail")
         lates = tail.counts["late"]
-        await until(lambda: tail.counts["late"] > lates, 3)
+        await within(lambda: tail.counts["late"] > lates, 3)
     since, at_cut = net.tip() - 16, net.tip()
     if fault in ("kill", "wipe", "damage"):
         await node.stop()
@@ -138,12 +138,12 @@ async def disturb(net, node, drive, users, fault, faults):
         true = net.signed[at_cut]
         net.versions[at_cut].append(Block(net.leader[at_cut], at_cut, true.parent, SETS, K))
     await sleep(RNG.choice([0, opt("down", 0)]))
-    is_ready = await node.start() and await until(node.ready, 5 if fault == "full" else 40)
+    is_ready = await node.start() and await within(node.ready, 5 if fault == "full" else 40)
     if not is_ready and fault != "full":
         faults.append(f"it is not ready: {(node.folder / 'log').read_text()[-600:]}")
     if fault == "full":
         await asyncio.to_thread(free_disk, node)
-        await until(node.ready, 30)
+        await within(node.ready, 30)
     # Followers get their turn before the peers' logs wrap.
     await sleep(opt("down", 0) / 4)
     if opt("resend", 1):
@@ -196,7 +196,7 @@ async def case(net):
         await sleep(5 * SLOT_S)
         net.is_done = True
         await leading
-        await until(lambda: not any(lacks(net, user) for user in users), opt("patience", 20))
+        await within(lambda: not any(lacks(net, user) for user in users), opt("patience", 20))
         numbers = {}
         for user in users:
             await user.stop()

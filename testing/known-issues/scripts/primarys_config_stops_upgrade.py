@@ -22,7 +22,7 @@ async def case(net):
     primary.flags = dict(owners=2, spares=None if CONTROL else Key("spare").text)
     await other.start()
     await primary.start(OLD)
-    assert await until(primary.ready, 20)
+    await until(primary.ready, 20)
     await primary.stop(signal.SIGTERM)
     return not await starts(primary)
 

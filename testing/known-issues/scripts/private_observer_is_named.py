@@ -5,7 +5,7 @@ one stops. The other must not give its address to a third.     control=1: none s
 import signal
 import socket
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, within
 from rigs.chains import leaders
 from rigs.cluster import main
 from rigs.observers import Observer, feed, keyed
@@ -32,10 +32,10 @@ async def case(net):
     def is_named():
         return notes.exists() and address in notes.read_text()
 
-    assert not await until(is_named, 3)
+    assert not await within(is_named, 3)
     if not CONTROL:
         await partner.stop(signal.SIGTERM)
-    named = await until(is_named, 10)
+    named = await within(is_named, 10)
     net.say("the third has the partner's address:", named)
     return named
 

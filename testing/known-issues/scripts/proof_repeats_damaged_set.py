@@ -26,7 +26,7 @@ async def case(net):
     user = Consumer(node, "--from-slot", slot)
     other, own = net.block(slot, None, sets=1, k=4), net.block(slot, None, sets=1, k=8)
     net.send(flat(own), net.nodes)
-    assert await until(lambda: slot in user.blocks and all(map(downstream.count, flat(own))), 30)
+    await until(lambda: slot in user.blocks and all(map(downstream.count, flat(own))), 30)
     path, at = place()
     while max(user.blocks) < slot + 30:
         await send_next(net, net.nodes, 1, sets=1, k=2)
@@ -35,11 +35,11 @@ async def case(net):
         flip(path, at)
     downstream.read()
     await node.start()
-    assert await until(node.ready, 60)
+    await until(node.ready, 60)
     net.send(flat(other), [peer])
-    assert await until(lambda: any(map(downstream.count, flat(other))), 60)
+    await until(lambda: any(map(downstream.count, flat(other))), 60)
     await send_next(net, [node], 1, sets=1, k=2)
-    assert await until(lambda: any(map(downstream.count, flat(net.head))), 30)
+    await until(lambda: any(map(downstream.count, flat(net.head))), 30)
     return max(map(downstream.count, flat(own))) > 1
 
 

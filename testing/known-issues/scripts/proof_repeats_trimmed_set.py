@@ -4,7 +4,7 @@ trims that block before the answer comes.
 Exit 1 if `forward-to` gets a fragment twice. control=1: the answer comes at once.
 """
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.blocks import flat
 from rigs.chains import leaders, send_next
 from rigs.cluster import Consumer, main
@@ -33,7 +33,7 @@ async def case(net):
         user = Consumer(node, "--from-slot", slot)
         other, own = net.block(slot, None, sets=1, k=4), net.block(slot, None, sets=1, k=8)
         net.send(flat(own), [node])
-        assert await until(lambda: slot in user.blocks and downstream.count(flat(own)[0]), 30)
+        await until(lambda: slot in user.blocks and downstream.count(flat(own)[0]), 30)
         segment = next(it for it in segments(node) if mark_of(own.sets[0]) in it.read_bytes())
         while max(user.blocks) < slot + 30:
             await send_next(net, [node], 1, sets=1, k=2)
@@ -41,10 +41,10 @@ async def case(net):
         await node.stop()
         disputed[slot] = segment, [flat(own)[0], flat(other)[0]]
         await node.start()
-        if not await until(lambda: downstream.count(flat(other)[0]), 30):
+        if not await within(lambda: downstream.count(flat(other)[0]), 30):
             return None
         await send_next(net, [node], 1, sets=1, k=2)
-        assert await until(lambda: any(map(downstream.count, flat(net.head))), 30)
+        await until(lambda: any(map(downstream.count, flat(net.head))), 30)
         return downstream.count(flat(own)[0]) > 1
 
     leaders(net)

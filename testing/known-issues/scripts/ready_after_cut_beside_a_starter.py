@@ -5,7 +5,7 @@ Exit 1 if the first then says ready while it lacks a quarter of the window, whic
 peers hold. control=1: the other has caught up before the first starts.
 """
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.chains import leaders, send_next
 from rigs.cluster import main
 from rigs.commands import report, why_not_ready
@@ -29,15 +29,15 @@ async def case(net):
     if not CONTROL:
         await starter.start()
     await node.start()
-    assert await until(blocks, 60)
+    await until(blocks, 60)
     net.say("before the cut:", await why_not_ready(node))
     net.cut([node], holders + [starter])
     net.throttle([node], "4mbit")
-    await until(node.ready, 42)
+    await within(node.ready, 42)
     net.say("in the cut:", await why_not_ready(node))
-    assert await until(starter.ready, 60)
+    await until(starter.ready, 60)
     net.heal()
-    assert await until(node.ready, 60)
+    await until(node.ready, 60)
     net.say("ready with", held := await blocks(), "of 24 blocks")
     return held < 18
 

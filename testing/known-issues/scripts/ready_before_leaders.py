@@ -11,7 +11,7 @@ within 50 s.
 
 import signal
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.cluster import Consumer, Node, main
 from rigs.epochs import AgaveRpc, Chain, as_member
 
@@ -35,7 +35,7 @@ async def case(net):
     own.delay = dict.fromkeys(["getLeaderSchedule", "getClusterNodes"], opt("delay", 1.0))
     made = list(net.signed)
     await late.start()
-    assert await until(late.ready, 40), "it never became ready"
+    assert await within(late.ready, 40), "it never became ready"
     took, owed, lasting = (
         now() - late.started,
         [slot for slot in made if slot > chain.tip() - behind + 5],
@@ -46,7 +46,7 @@ async def case(net):
         await late.stop()
         await late.start(entrypoint=None, identity=None, listen="127.0.0.99:8002")
     consumer = Consumer(late, "--from-slot", owed[0])
-    await until(lambda: set(owed) <= set(consumer.blocks), 50 if lasting else 3)
+    await within(lambda: set(owed) <= set(consumer.blocks), 50 if lasting else 3)
     net.say(
         f"ready {took:.1f} s after its start. Of what its peers held of the window:",
         consumer.account(owed),

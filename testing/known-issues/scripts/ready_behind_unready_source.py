@@ -7,7 +7,7 @@ takeover=1: the member never catches up, and dies. Exit 1 if the spare takes ove
 is ready without the window.
 """
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, until, within
 from rigs.cluster import Node, main
 from rigs.commands import report
 from rigs.observers import Observer, keyed
@@ -43,10 +43,10 @@ async def case(net):
             return net.say("set-identity is refused")
     else:
         net.heal()
-        assert await until(source.ready, 30)
+        await until(source.ready, 30)
         if CONTROL:
             await node.start()
-    assert await until(node.ready, 60)
+    await until(node.ready, 60)
     at, status = now(), await report(node)
     net.say(
         f"ready with {status['blocks']} of the window's {len(net.signed)} blocks; to fill:",
@@ -56,7 +56,7 @@ async def case(net):
     async def has_all():
         return (await report(node))["blocks"] >= len(net.signed) - 1
 
-    net.say("has all:", await until(has_all, 40), f"{now() - at:.1f} s later")
+    net.say("has all:", await within(has_all, 40), f"{now() - at:.1f} s later")
     return status["blocks"] < 0.75 * len(net.signed)
 
 

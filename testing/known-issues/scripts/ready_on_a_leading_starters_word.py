@@ -5,7 +5,7 @@ Exit 1 if one says ready without the window, which the other three hold.
   control=1 (no block is submitted)    spare=1 (the node has a spare)    reject=ICMP-TYPE
 """
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.blocks import Key, flat
 from rigs.chains import TINY, send_next
 from rigs.cluster import Node, main
@@ -35,11 +35,11 @@ async def case(net):
         node.flags["spares"] = spare.key.text
         await spare.start()
     await node.start()
-    if not await until(node.ready, 10):
+    if not await within(node.ready, 10):
         net.heal()
     held = []
     for it in node, starter:
-        assert await until(it.ready, 60)
+        await until(it.ready, 60)
         held.append((await report(it))["blocks"])
         net.say(it, "is ready with", held[-1], "of", len(net.signed), "blocks")
     return min(held) < 9

@@ -5,7 +5,7 @@ Exit 1 if one says ready without the window, which the other three hold. control
 Options: cut=10, in seconds; how=drop, or reject for a firewall that answers with ICMP errors
 """
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.chains import leaders, send_next
 from rigs.cluster import main
 from rigs.commands import report
@@ -24,9 +24,9 @@ async def case(net):
         net.cut([node, starter], holders)
     await starter.start()
     await node.start()
-    if not await until(node.ready, opt("cut", 10)):
+    if not await within(node.ready, opt("cut", 10)):
         net.heal()
-        assert await until(node.ready, 60)
+        await until(node.ready, 60)
     net.say("ready with", held := (await report(node))["blocks"], "of 12 blocks")
     return held < 9
 

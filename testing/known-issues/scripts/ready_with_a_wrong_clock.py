@@ -4,7 +4,7 @@ Exit 1 if it stays ready while `status` fails with `wrong_clock`, or if `submit 
 slot that is still to come. seconds=N sets the jump. With control=1 the clock stays right.
 """
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.cluster import User, light, main
 from rigs.commands import report
 from rigs.overrides import run_as, shift
@@ -19,7 +19,7 @@ async def case(net):
     await net.start(nodes)
     user = User(fast, "--live")
     net.lead(others, sets=1, k=4)
-    assert await until(lambda: len(user.blocks) > 3, 30)
+    await until(lambda: len(user.blocks) > 3, 30)
     shift(fast, 0 if CONTROL else opt("seconds", 90))
 
     async def is_ready_though_it_knows():
@@ -29,7 +29,7 @@ async def case(net):
 
     # A node that turns unready may take a moment to do so.
     await net.at(net.tip() + 25)
-    knows = await until(is_ready_though_it_knows, 5)
+    knows = await within(is_ready_though_it_knows, 5)
     net.say("ready, with FAIL wrong clock:", knows)
     (block := net.folder / "block").write_text("bytes")
     words = "submit", block, "--next", "--identity", fast.folder / "key.json"

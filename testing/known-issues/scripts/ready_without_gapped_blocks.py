@@ -25,18 +25,18 @@ async def case(net):
         await sleep(0.2)
         if net.slot not in MISSING:
             send(net, block, nodes)
-    assert await until(lambda: net.slot in user.blocks if CONTROL else user.gaps() >= MISSING, 25)
+    await until(lambda: net.slot in user.blocks if CONTROL else user.gaps() >= MISSING, 25)
 
     await victim.stop()
     for slot in MISSING:
         send(net, net.signed[slot], peers)
         await sleep(0.1)
-    assert await until(lambda: all(set(it.blocks) >= MISSING for it in others), 10)
+    await until(lambda: all(set(it.blocks) >= MISSING for it in others), 10)
 
     net.throttle([victim], "400kbit")
     await net.start([victim])
     ready = now()
-    assert await until(lambda: set(user.blocks) >= MISSING, 40)
+    await until(lambda: set(user.blocks) >= MISSING, 40)
     after = {slot: round(user.blocks[slot]["unix_us"] / 1e6 - ready, 1) for slot in MISSING}
     net.say("seconds from being ready until each block was logged:", after)
     return max(after.values()) > 0

@@ -32,7 +32,7 @@ async def case(net):
     await net.start([node])
     fragments = net.block(net.tip()).sets[0].fragments[:3]
     net.send(fragments, [node])
-    assert await until(lambda: count() == 3, 10)
+    await until(lambda: count() == 3, 10)
     is_crash = opt("how", "stop") == "kill"
     if not opt("control", 0):
         await node.stop(signal.SIGKILL if is_crash else signal.SIGTERM)

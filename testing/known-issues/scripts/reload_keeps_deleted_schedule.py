@@ -7,7 +7,7 @@ control=1 restarts in place of the reload.
 
 import signal
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.blocks import Block, Key
 from rigs.chains import send
 from rigs.cluster import Consumer, main, write_leaders
@@ -22,7 +22,7 @@ async def case(net):
     rpc = await AgaveRpc(chain).start()
     node = Box(net, "n", peers=None, rpc=rpc.url, slot_ms=400, **BY_RPC, **SMALL)
     await net.start([node])
-    assert await until(lambda: TURN in stored(node), 10)
+    await until(lambda: TURN in stored(node), 10)
     file = write_leaders(net.folder / "next.json", dict.fromkeys(range(TURN, TURN + 1000), wrong))
     node.config["schedule"] = str(file)
     assert (await node.reload())[0] == 0
@@ -38,12 +38,12 @@ async def case(net):
             return False
     chain.feed([node])
     user = Consumer(node)
-    assert await until(lambda: user.blocks, 10)
+    await until(lambda: user.blocks, 10)
     net.say("status warns of", [next(iter(it.values())) for it in await warnings(node)])
     await net.at(TURN + 20)
     send(net, forged := Block(wrong, TURN + 22, None, sets=1, k=4), [node])
     wanted = set(range(TURN, TURN + 20))
-    await until(lambda: wanted | {forged.slot} <= set(user.blocks), 10)
+    await within(lambda: wanted | {forged.slot} <= set(user.blocks), 10)
     took = user.blocks.get(forged.slot, {}).get("id") == forged.id
     net.say(user.account(wanted), "| gave the wrong key's block:", took)
     return took or wanted - set(user.blocks)

@@ -5,7 +5,7 @@ control=1: the link only goes down and up.
 
 import socket
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.chains import leaders
 from rigs.cluster import User, main, own_chain
 from rigs.network import run_ip
@@ -46,7 +46,7 @@ async def case(net):
             sent[slot] = group[0]
             for fragment in net.block(slot, sets=1, k=8).sets[0].fragments:
                 sender.sendto(fragment, group)
-        await until(lambda: set(sent) <= user.came(), 3)
+        await within(lambda: set(sent) <= user.came(), 3)
         return [group for slot, group in sent.items() if slot not in user.came()]
 
     assert not await deaf_groups(), "the feed never worked"

@@ -12,7 +12,7 @@ import socket
 import struct
 import time
 
-from rigs.basics import SLOT_S, now, opt, sleep, until
+from rigs.basics import SLOT_S, now, opt, sleep, until, within
 from rigs.big_blocks import Big
 from rigs.blocks import Block, flat, make_set
 from rigs.chains import leaders
@@ -93,7 +93,7 @@ async def case(net):
     )
     await node.start()
     await node.set_tip(first + SLOTS - 10)
-    assert await until(node.ready, 10)
+    await until(node.ready, 10)
     kinds = dict(tail=["tail"], early=["follow", "--early"])
     users = [Recorder(net, it, [node], *kinds[it], "--from-slot", first) for it in kinds]
     began, senders = now() + 1, []
@@ -108,7 +108,7 @@ async def case(net):
         whole = {slot for slot, _ in user.blocks}
         return {slot for slot in net.versions if slot not in (proved if slot in lies else whole)}
 
-    await until(lambda: not any(map(lacks, users)), 15)
+    await within(lambda: not any(map(lacks, users)), 15)
     await sleep(1)
     sink.sendto(b"end", SINK)
     got = result.recv()

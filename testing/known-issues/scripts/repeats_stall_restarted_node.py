@@ -13,7 +13,7 @@ control=1: no packet comes again.
 import asyncio
 import signal
 
-from rigs.basics import CONTROL, SLOT_S, now, opt, sleep, until
+from rigs.basics import CONTROL, SLOT_S, now, opt, sleep, within
 from rigs.big_blocks import Raw, blast
 from rigs.blocks import Key
 from rigs.cluster import Node, main
@@ -54,8 +54,8 @@ async def case(net):
             opt("rate", 100_000),
         )
     # On slow cores, the oldest slots leave the window first.
-    await until(lambda: has_blocks(node, count), 8)
-    assert await until(lambda: has_blocks(node, count - 12), 25), (
+    await within(lambda: has_blocks(node, count), 8)
+    assert await within(lambda: has_blocks(node, count - 12), 25), (
         f"too few of the lying blocks came: {await outcomes(node)}"
     )
     slot, parent = max(net.tip(), lying[-1]), None
@@ -92,7 +92,7 @@ async def case(net):
         return {e["slot"]: e["at"] for e in follower.events if e["event"] == "block"}
 
     ends = await leading
-    await until(lambda: set(ends) <= set(came()), 15)
+    await within(lambda: set(ends) <= set(came()), 15)
     late = [round(came()[s] - at, 2) if s in came() else None for s, at in sorted(ends.items())]
     net.say(
         "seconds from each honest block's last packet to its event:", late, await outcomes(node)

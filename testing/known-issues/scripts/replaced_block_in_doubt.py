@@ -5,7 +5,7 @@ Exit 1 if the client's `late` has `maybe_had`.
 """
 
 from rigs.api import Stock
-from rigs.basics import until
+from rigs.basics import until, within
 from rigs.blocks import flat
 from rigs.chains import chain, leaders
 from rigs.cluster import Consumer, main
@@ -25,16 +25,16 @@ async def case(net):
     user = Consumer(node, "--from-slot", slot)
     net.send(flat(other), [peer])
     net.send(own.sets[0].fragments + own.sets[1].fragments, [node])
-    assert await until(lambda: sum(it["event"] == "range" for it in user.events) == 2, 30)
+    await until(lambda: sum(it["event"] == "range" for it in user.events) == 2, 30)
     await tear(node, own.sets[2], always=True)
     await net.at(slot + 12)
     net.heal("bystander")
     await net.start([node])
     client = Stock(node, "live")
     chain(net, net.nodes)
-    assert await until(lambda: client.slots("block"), 30), client.error
+    assert await within(lambda: client.slots("block"), 30), client.error
     net.heal("peer")
-    assert await until(lambda: slot in client.slots("late"), 60), client.error
+    assert await within(lambda: slot in client.slots("late"), 60), client.error
     client.close()
     return any(it["is_doubted_late"] for it in client.events)
 

@@ -7,7 +7,7 @@ Exit 1 if `log verify` then finds damage, or the node does not become ready.
 import collections
 import signal
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, until, within
 from rigs.blocks import flat
 from rigs.builds import release
 from rigs.chains import leaders
@@ -37,7 +37,7 @@ async def replace_torn_sets(net, node, peer):
         node.process.send_signal(signal.SIGSTOP)
         net.send(flat(own), [node])
         node.process.send_signal(signal.SIGCONT)
-        assert await until(lambda it=slot: it in tail.blocks, 10)
+        await until(lambda it=slot: it in tail.blocks, 10)
         _, records = commits(segments(node)[0])[0][-1]
         torn = [at for _, _, at, size in records if size > 10_000]
     await node.stop()
@@ -75,7 +75,7 @@ async def case(net):
 
     net.binary = OLDER if CONTROL else newer
     await node.start()
-    is_ready = await until(node.ready, 15)
+    is_ready = await within(node.ready, 15)
     await node.stop(signal.SIGTERM)
     verified = verify(node)
     net.say(replaced, "sets were replaced;", verified.stdout, verified.stderr)

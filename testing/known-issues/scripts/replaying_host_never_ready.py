@@ -6,7 +6,7 @@ control=1: the outage ends before the stored epochs do. retip=1: the host repeat
 at each start.
 """
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, until, within
 from rigs.cluster import User, main
 from rigs.commands import why_not_ready
 from rigs.joining import Epochs, cluster
@@ -42,7 +42,7 @@ async def case(net):
     first = net.tip()
     user = User(node, "--from-slot", first)
     leading = net.lead(others, sets=1, k=4)
-    assert await until(lambda: len(user.blocks) >= 3, 10)
+    await until(lambda: len(user.blocks) >= 3, 10)
     # The host's last SetTip has its answer before the node stops.
     leading.cancel()
     await sleep(1.5)
@@ -52,7 +52,7 @@ async def case(net):
     await net.at(end - 20 if CONTROL else end + opt("past", 10))
     await node.start()
     slot = max(net.signed)
-    has_it = await until(lambda: slot in user.blocks, opt("wait", 70))
+    has_it = await within(lambda: slot in user.blocks, opt("wait", 70))
     net.say("ready:", await node.ready(), await why_not_ready(node), "|", user.account(net.signed))
     return not has_it
 

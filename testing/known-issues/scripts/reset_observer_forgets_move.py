@@ -6,7 +6,7 @@ control=1: the same restart, without the reset.
 
 import signal
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.cluster import Node, light, main
 from rigs.commands import cli, last_said
 
@@ -26,12 +26,12 @@ async def case(net):
     await net.at(net.tip() + 8)
     await primary.stop()
     assert await spare.set_identity(primary.key)
-    assert await until((observer.data / "upstream-moves").exists, 20)
+    await until((observer.data / "upstream-moves").exists, 20)
     await observer.stop(signal.SIGTERM)
     if not CONTROL:
         assert (await cli(net, "log", "reset", "--data-dir", observer.data))[0] == 0
     await observer.start()
-    is_ready = await until(observer.ready, 10)
+    is_ready = await within(observer.ready, 10)
     net.say(last_said(observer))
     return not is_ready
 

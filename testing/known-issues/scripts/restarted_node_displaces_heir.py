@@ -7,7 +7,7 @@ start.
 
 import signal
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.cluster import light, listing, main
 from rigs.commands import Box, gets_role
 
@@ -33,7 +33,7 @@ async def case(net):
             if is_restart:
                 await heir.stop(signal.SIGTERM)
             await heir.start()
-            assert await gets_role(heir, "member", 20) and await until(has_stored, 20)
+            assert await gets_role(heir, "member", 20) and await within(has_stored, 20)
         await sleep(3 * CONTROL)
         await first.start()
         if not await gets_role(first, "spare", 10):

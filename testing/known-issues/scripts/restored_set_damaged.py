@@ -8,7 +8,7 @@ Exit 1 if `log verify` does not call that damage.
 
 import signal
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, until, within
 from rigs.blocks import fragments_of
 from rigs.chains import chain_to, leaders
 from rigs.cluster import Node, main
@@ -34,7 +34,7 @@ async def case(net):
     net.send(fragments_of(block.sets[:-1]), [node])
     await sleep(0.1)
     net.send(last.fragments, [node])
-    path, at = await until(place, 5)
+    path, at = await within(place, 5)
     await sleep(0.03)
     await node.stop()
     if not CONTROL:
@@ -43,7 +43,7 @@ async def case(net):
     await net.start([node])
     net.send(last.fragments, [node])
     follow = Reader(node, "follow", "--from-slot", block.slot)
-    assert await until(lambda: follow.has(block), 10)
+    await until(lambda: follow.has(block), 10)
     signing = chain_to(net, lambda slot: [node])
     await sleep(6)
     signing.cancel()

@@ -9,7 +9,7 @@ control=1: the copy is from after the fail-back.
 import shutil
 import signal
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.cluster import Consumer, Node, light, main
 from rigs.commands import delegate, gets_role, is_refused_for_takeover, run, why_not_ready
 
@@ -28,12 +28,12 @@ async def case(net):
     net.schedule(lambda slot: others[0].key)
     await net.start([primary, *others, spare])
     assert await spare.set_identity(primary.key)
-    assert await gets_role(primary, "spare", 10) and await until(primary.ready, 20)
+    assert await gets_role(primary, "spare", 10) and await within(primary.ready, 20)
     if not CONTROL:
         await back_up(spare)
-    assert await until(lambda: primary.set_identity(primary.key), 20)
+    await until(lambda: primary.set_identity(primary.key), 20)
     assert await gets_role(spare, "spare", 10)
-    assert await until(lambda: spare.set_identity(spare.key), 20)
+    await until(lambda: spare.set_identity(spare.key), 20)
     if CONTROL:
         await back_up(spare)
 
@@ -55,7 +55,7 @@ async def case(net):
     assert await spare.start()
     wanted = range(net.tip() + 2, net.tip() + 42)
     consumer = Consumer(primary, "--from-slot", wanted.start)
-    has_all = await until(lambda: set(wanted) <= set(consumer.blocks), 30)
+    has_all = await within(lambda: set(wanted) <= set(consumer.blocks), 30)
     net.say(consumer.account(wanted))
     for node in primary, spare:
         net.say(node, await node.role(), await why_not_ready(node))

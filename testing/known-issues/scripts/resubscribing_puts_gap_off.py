@@ -9,7 +9,7 @@ Exit 1 if the parent has had no event after six windows.
 Options: how=again|one_leader
 """
 
-from rigs.basics import now, opt, sleep, until
+from rigs.basics import now, opt, sleep, until, within
 from rigs.chains import TINY, host, leaders, send
 from rigs.cluster import Node, User, main
 
@@ -35,12 +35,12 @@ async def case(net):
         send(net, base, [a, b])
         parent = net.block(first + 1, **TINY)
         send(net, net.block(first + 2, **TINY), [a])
-        assert await until(lambda: first + 2 in tail.blocks, 3)
+        await until(lambda: first + 2 in tail.blocks, 3)
         net.head = base
         send(net, net.block(first + 3, **TINY), [b])
         await tail.move(b)
         began = now()
-        while now() < began + 36 and not await until(has_ended, 4):
+        while now() < began + 36 and not await within(has_ended, 4):
             if not is_control:
                 await tail.move(b)
     else:

@@ -29,28 +29,28 @@ async def case(net):
 
     user = Consumer(node, name="user")
     last = await blocks(3, nodes)
-    assert await until(lambda: last in user.blocks, 10)
+    await until(lambda: last in user.blocks, 10)
     if not CONTROL:
         await user.stop()
     await blocks(opt("behind", 22), nodes)
     once = Consumer(node, "--live", name="once")
     await sleep(1)
     last = await blocks(1, nodes)
-    assert await until(lambda: last in once.blocks, 10)
+    await until(lambda: last in once.blocks, 10)
     await once.stop()
     await sleep(1)
     if not CONTROL:
         await user.move(node)
-    assert await until(lambda: last in user.blocks, 10)
+    await until(lambda: last in user.blocks, 10)
     await sleep(1.5)
     await node.stop(signal.SIGTERM)
     last = await blocks(opt("missed", 20), [holder])
     asyncio.ensure_future(blocks(999, nodes, sets=1))
     await sleep(4)
     await node.start()
-    assert await until(node.ready, 60)
+    await until(node.ready, 60)
     took = now() - node.started
-    assert await until(lambda: last in user.blocks, 60)
+    await until(lambda: last in user.blocks, 60)
     net.say(f"ready after {took:.1f} s, the last missed block after {now() - node.started:.1f} s")
     return now() - node.started > 15
 

@@ -7,7 +7,7 @@ control=1: the spare had not taken over.
 
 import signal
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.cluster import Consumer, Node, light, main
 from rigs.commands import delegate, gets_role, is_refused_for_takeover, why_not_ready
 
@@ -22,7 +22,7 @@ async def case(net):
     if not CONTROL:
         assert await spare.set_identity(primary.key) and await gets_role(primary, "spare", 10)
     await spare.stop()
-    assert await until(lambda: primary.set_identity(primary.key), 20)
+    await until(lambda: primary.set_identity(primary.key), 20)
     await primary.stop(signal.SIGTERM)
     delegate(primary, primary.key, 10**7)
     await net.start([primary])
@@ -37,7 +37,7 @@ async def case(net):
     assert await spare.start()
     wanted = range(net.tip() + 2, net.tip() + 42)
     consumer = Consumer(primary, "--from-slot", wanted.start)
-    has_all = await until(lambda: set(wanted) <= set(consumer.blocks), 30)
+    has_all = await within(lambda: set(wanted) <= set(consumer.blocks), 30)
     net.say(consumer.account(wanted))
     for node in primary, spare:
         net.say(node, await node.role(), await why_not_ready(node))

@@ -5,7 +5,7 @@ Exit 1 if slots no longer last 200 ms.     control=1: the first upstream runs.
 
 import signal
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, within
 from rigs.chains import leaders
 from rigs.cluster import main
 from rigs.commands import Box, report, warnings
@@ -32,7 +32,7 @@ async def case(net):
         names = [it["name"] for it in await warnings(node)]
         net.say("slots last", (await report(node))["window"]["slot_ms"], "ms", names)
 
-    assert not await until(is_wrong, 4)
+    assert not await within(is_wrong, 4)
     await tell()
     node.config["slot_ms"] = None
     if opt("restart", 0):
@@ -40,8 +40,8 @@ async def case(net):
         await net.start([node])
     else:
         net.say("the reload gives", await node.reload())
-    await until(is_wrong, 2)
-    holds = await until(is_right, 12)
+    await within(is_wrong, 2)
+    holds = await within(is_right, 12)
     await tell()
     return not holds
 

@@ -6,7 +6,7 @@ epoch.
 The control does the same with a peer list, which drops the old key at that second turn.
 """
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.blocks import Key
 from rigs.cluster import User, main
 from rigs.commands import gets_role, report, why_not_ready
@@ -60,7 +60,7 @@ async def case(net):
             assert await n.call("Reload")
     await sleep(8)
     wanted = set(net.signed)
-    await until(lambda: wanted <= set(user.blocks), 15)
+    await within(lambda: wanted <= set(user.blocks), 15)
     net.say(
         "ready:", await demoted.ready(), await why_not_ready(demoted), "|", user.account(wanted)
     )

@@ -6,7 +6,7 @@ afterwards), watch_s=40.
 control=1: the same break, with an RPC that keeps up. control=2: the same RPC, with no break.
 """
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.blocks import Key
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import report
@@ -18,7 +18,7 @@ async def case(net):
     rpc = await AgaveRpc(chain).start()
     node = Node(net, "lone", rpc=rpc.url, slot_ms=200, **BY_RPC, **SMALL)
     await net.start([node])
-    assert await until(lambda: follows(node, chain), 10), "no tip"
+    assert await within(lambda: follows(node, chain), 10), "no tip"
     consumer = Consumer(node, "--live")
     feed = chain.feed([node])
     await sleep(opt("warm_s", 88))  # Until the first tip's trial is over.

@@ -6,7 +6,7 @@ Exit 1 if that undoes the takeover, and `status` had not named the risk. control
 
 import signal
 
-from rigs.basics import CHAIN, CONTROL, until
+from rigs.basics import CHAIN, CONTROL, within
 from rigs.blocks import Key
 from rigs.cluster import light, main
 from rigs.commands import Box, gets_role, run
@@ -43,7 +43,7 @@ async def case(net):
     assert await gets_role(spare, "member", 20)
     if not CONTROL:
         delegate(Key("next"))
-    has_warned = await until(warns, 10)
+    has_warned = await within(warns, 10)
     await spare.stop(signal.SIGTERM)
     assert await spare.start()
     is_member = await gets_role(spare, "member", 10)

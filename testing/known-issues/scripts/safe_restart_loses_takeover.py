@@ -9,7 +9,7 @@ kept=1: the operator takes the delegation out instead, and the takeover must las
 
 import signal
 
-from rigs.basics import CHAIN, CONTROL, opt, until
+from rigs.basics import CHAIN, CONTROL, opt, within
 from rigs.blocks import Key
 from rigs.cluster import Consumer, light, main
 from rigs.commands import (
@@ -52,8 +52,8 @@ async def case(net):
         text = (await for_people(spare, "status"))[1]
         return [it for it in text.split("\n") if "restart" in it and "takeover" in it]
 
-    assert await until(spare.ready, 20) and await spare.role() == "member"
-    lines = await until(warnings, 10)
+    assert await within(spare.ready, 20) and await spare.role() == "member"
+    lines = await within(warnings, 10)
     if opt("remedy", 0):
         assert (await spare.take(own))[0] == 0 and await gets_role(spare, "member", 10)
         lines = await warnings()
@@ -69,7 +69,7 @@ async def case(net):
         spare.config["delegation"] = None
     await spare.start()
     consumer = Consumer(spare, "--from-slot", net.tip())
-    has_blocks = await until(lambda: len(consumer.blocks) > 10, 40)
+    has_blocks = await within(lambda: len(consumer.blocks) > 10, 40)
     net.say(len(consumer.blocks), "blocks;", await spare.role(), await why_not_ready(spare))
     net.say(*said(spare, "took over"))
     return not has_blocks

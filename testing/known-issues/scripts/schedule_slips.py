@@ -6,7 +6,7 @@ Exit 1 if the first block can't be fetched. control=1 has the new leader sign no
 
 import signal
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, until, within
 from rigs.blocks import Block, Key
 from rigs.cluster import User, main
 from rigs.commands import Box
@@ -31,11 +31,11 @@ async def case(net):
 
     await sleep(1)
     block = sign(first)
-    assert await until(lambda: slot in user.blocks, 10)
+    await until(lambda: slot in user.blocks, 10)
     await restart(second)
     if not opt("control", 0):
         sign(second)
-    await until(lambda: any(it.get("reason") == "diverged" for it in user.events), 8)
+    await within(lambda: any(it.get("reason") == "diverged" for it in user.events), 8)
     await restart(first)
     code, _, said = await node.command("fetch", slot, block.id)
     print(code, said)

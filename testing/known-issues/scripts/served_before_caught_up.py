@@ -2,7 +2,7 @@
 most of its log. No consumer may get an event before it has caught up. The control has a large log.
 """
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.chains import chain, leaders
 from rigs.cluster import main
 from rigs.readers import Reader
@@ -21,7 +21,7 @@ async def case(net):
     await node.start()
     words = ["tail"], ["tail", "--live"], ["follow", "--live"]
     readers = [Reader(node, *it) for it in words]
-    await until(lambda: any(it.events for it in readers), 20)
+    await within(lambda: any(it.events for it in readers), 20)
     await sleep(2)
     counts = {it.name: len(it.events) for it in readers}
     code, _, error = await node.command("history", min(net.signed), min(net.signed), patience=5)

@@ -11,7 +11,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, within
 from rigs.chains import leaders
 from rigs.cluster import Node, main
 
@@ -40,7 +40,7 @@ async def case(net):
         if "pipe_write" in Path(f"/proc/{pid}/wchan").read_text():
             break
     node.process.terminate()
-    has_ended = await until(lambda: node.process.poll() is not None, 20)
+    has_ended = await within(lambda: node.process.poll() is not None, 20)
     net.say(f"the reader stopped after {reads} reads; the node ended:", has_ended)
     if not has_ended:
         net.say("it still answers Status:", bool(await node.call("Status")))
@@ -48,7 +48,7 @@ async def case(net):
         os.read(reader, 1 << 16)
         net.say(
             "once the pipe is read, it ends:",
-            await until(lambda: node.process.poll() is not None, 5),
+            await within(lambda: node.process.poll() is not None, 5),
         )
     return not has_ended
 

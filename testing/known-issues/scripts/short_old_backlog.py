@@ -7,7 +7,7 @@ Options: blocks=4 sets=60 quiet=80 window=150     control=1: quiet=10, in the ne
 import signal
 import subprocess
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.chains import chain, leaders, send_next
 from rigs.cluster import Consumer, Node, light, listing, main
 
@@ -27,7 +27,7 @@ async def case(net):
     await net.start([source, member, lone])
     own, behind = Consumer(member), Consumer(lone)
     await send_next(net, [source, member], 2)
-    assert await until(lambda: net.head.slot in behind.blocks, 30)
+    await until(lambda: net.head.slot in behind.blocks, 30)
     await member.stop(signal.SIGTERM)
     await send_next(net, [source], opt("blocks", 4), sets=opt("sets", 60))
     owed = set(list(net.signed)[2:])
@@ -35,9 +35,9 @@ async def case(net):
     await net.at(max(owed) + (10 if CONTROL else opt("quiet", 80)))
     net.throttle([lone], UPLOAD)
     await net.start([member])
-    assert await until(lambda: owed <= set(own.blocks), 60)
+    await until(lambda: owed <= set(own.blocks), 60)
     net.say("the member has caught up;", behind.account(owed))
-    has_all = await until(lambda: owed <= set(behind.blocks), opt("wait", 30))
+    has_all = await within(lambda: owed <= set(behind.blocks), opt("wait", 30))
     net.say(behind.account(owed), "; the oldest is", net.tip() - min(owed), "slots old")
     return not has_all
 

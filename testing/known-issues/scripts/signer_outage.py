@@ -10,7 +10,7 @@ In the control the signer works throughout. Options: owners=1
 import json
 from pathlib import Path
 
-from rigs.basics import CONTROL, now, opt, until
+from rigs.basics import CONTROL, now, opt, until, within
 from rigs.builds import program
 from rigs.chains import chain
 from rigs.cluster import Consumer, main
@@ -37,11 +37,11 @@ async def case(net):
     )
     switch.write_text("fail" * (how == "fail" and not CONTROL))
     host = Program(net, "host", HOST, config, node.flags["identity"], switch)
-    assert await until(lambda: node.call("Status"), 20), host.errors()
+    assert await within(lambda: node.call("Status"), 20), host.errors()
     node.process, node.started = host.process, now()
 
     if how == "fail":
-        assert CONTROL or await until(lambda: host.lines.count(["sign", "fail"]) >= 4, 20)
+        assert CONTROL or await within(lambda: host.lines.count(["sign", "fail"]) >= 4, 20)
         switch.write_text("")
         net.lead(peers)
 
@@ -49,22 +49,22 @@ async def case(net):
             status = (await peers[0].command("status"))[1][0]
             return await node.ready() and status["peers"]["connected"] == 3
 
-        joined = await until(has_joined, 60)
+        joined = await within(has_joined, 60)
         net.say("joined:", joined, await node.role(), await why_not_ready(node))
         for it in (node, peers[0]):
             print((await for_people(it, "status"))[1] * opt("show", 0))
         return not joined
 
-    assert await until(node.ready, 30)
+    await until(node.ready, 30)
     tail = Consumer(node)
     chain(net, nodes)
-    assert await until(lambda: len(tail.blocks) > 5, 20)
+    await until(lambda: len(tail.blocks) > 5, 20)
     if not CONTROL:
         switch.write_text("hang")
-        assert await until(lambda: ["sign", "hang"] in host.lines, 120)
+        await until(lambda: ["sign", "hang"] in host.lines, 120)
     net.say("the signer", "works" if CONTROL else "waits")
     had, answers = len(tail.blocks), len(host.lines)
-    goes_on = await until(lambda: len(tail.blocks) > had + 10, 20)
+    goes_on = await within(lambda: len(tail.blocks) > had + 10, 20)
     tip = await node.set_tip(net.tip())
     net.say(
         f"{len(tail.blocks) - had} more blocks; SetTip answered: {tip is not None};",

@@ -6,7 +6,7 @@ Exit 1 if the consumer lacks a block. control=1 has slots of 400 ms.
 
 import random
 
-from rigs.basics import CONTROL, FIRST, now, sleep, spans, until
+from rigs.basics import CONTROL, FIRST, now, sleep, spans, within
 from rigs.blocks import Key
 from rigs.chains import send
 from rigs.cluster import Node, User, main
@@ -34,7 +34,7 @@ async def case(net):
             assert await node.set_tip(slot) not in (None, False)
         send(net, net.block(slot, sets=1), [node])
 
-    await until(lambda: net.signed.keys() <= tail.blocks.keys(), 5)
+    await within(lambda: net.signed.keys() <= tail.blocks.keys(), 5)
     assert set(range(FIRST, silent.start)) <= set(tail.blocks), (
         "blocks were lost before the silence"
     )

@@ -26,8 +26,6 @@ import time
 
 from rigs.load import LIAR, D, L, N, Net, Sets, each, events, opt
 
-sys.excepthook = lambda *error: (sys.__excepthook__(*error), atexit._run_exitfuncs(), os._exit(2))
-
 slot, others, control = 1000, [992, 993, 994, 995], opt("control", 0)
 first, rival = Sets(LIAR, slot, 16384, 4, 4), Sets(LIAR, slot, 16384, 4, 4, frm=4, keep=1, seed=1)
 fillers = each(

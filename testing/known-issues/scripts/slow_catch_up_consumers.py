@@ -6,7 +6,7 @@ The control has a large log.
 
 import collections
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.chains import chain, leaders
 from rigs.cluster import Consumer, main
 
@@ -20,7 +20,7 @@ async def case(net):
     chain(net, nodes, sets=8, k=32)
     users = [Consumer(node, name="cursor"), Consumer(node, fill=True, name="fill")]
     movers = [Consumer(holder, name="moved"), Consumer(holder, fill=True, name="moved+fill")]
-    assert await until(lambda: all(len(it.blocks) > 3 for it in users + movers), 10)
+    await until(lambda: all(len(it.blocks) > 3 for it in users + movers), 10)
     await node.stop()
     await net.at(net.tip() + 20)
     if opt("cut", 0):
@@ -38,9 +38,9 @@ async def case(net):
     net.say("ready:", await node.ready(), {it.name: len(it.blocks) for it in users})
     net.throttle([holder])
     net.heal()
-    assert await until(node.ready, 40)
+    await until(node.ready, 40)
     last = net.tip() + 10
-    await until(lambda: all(last in it.blocks or it.exits for it in users), 15)
+    await within(lambda: all(last in it.blocks or it.exits for it in users), 15)
     live, bad = {s for s in net.signed if first <= s <= last}, False
     for it in users:
         ends = collections.Counter(

@@ -10,7 +10,7 @@ Options: slow=86400 early=40000 rate=6000 whole=1 control=1 (the chain's clock i
 import asyncio
 
 from rigs import rpc as mock
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.blocks import Key, any_set, flat
 from rigs.cluster import Consumer, main
 
@@ -43,7 +43,7 @@ async def case(net):
         if net.leader[slot] in honest:
             net.send(flat(net.block(slot, sets=2, k=8)), nodes)
     await liars
-    is_whole = await until(lambda: set(net.signed) <= set(tail.blocks), 10)
+    is_whole = await within(lambda: set(net.signed) <= set(tail.blocks), 10)
     early = [s for s in tail.blocks if s > net.tip() + 100]
     status = (await nodes[0].command("status"))[1][0]
     net.say(

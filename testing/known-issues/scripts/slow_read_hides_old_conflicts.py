@@ -5,7 +5,7 @@ Exit 1 if the equivocation is not reported. Needs root.
   secs=2 (the read)    repeats=64    wait=30    control=1 (the read is quick)
 """
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, until, within
 from rigs.blocks import Block, flat
 from rigs.chains import leaders
 from rigs.cluster import Consumer, Node, main
@@ -24,17 +24,17 @@ async def case(net):
         repeated, lied = net.block(slot), net.block(slot + 1)
         drive.tell("mark", mark_of(repeated.sets[1]).hex())
         assert await node.submit(flat(repeated) + flat(lied))
-        assert await until(lambda: len(user.blocks) == 2, 10)
+        await until(lambda: len(user.blocks) == 2, 10)
         await net.at(slot + 155)
         # So that the blocks are no longer in memory.
         await node.stop()
         await net.start([node])
-        assert await until(lambda: user.events[-1]["event"] == "restart", 10)
+        await until(lambda: user.events[-1]["event"] == "restart", 10)
 
         before = drive.reads()
         drive.tell("late", 0 if CONTROL else 1000 * SECS, 1)
         net.send(repeated.sets[1].fragments[:1], [node])
-        assert await until(lambda: drive.reads() > before, 10), "the set was not read"
+        assert await within(lambda: drive.reads() > before, 10), "the set was not read"
         await sleep(SECS + 1)
 
         rival = Block(net.leader[lied.slot], lied.slot, repeated)
@@ -42,7 +42,7 @@ async def case(net):
             net.send([fragment], [node])
             await sleep(0.02)
         began = now()
-        is_told = await until(
+        is_told = await within(
             lambda: any(it["event"] == "conflict" for it in user.events), opt("wait", 30)
         )
         net.say("reported" if is_told else "not reported", f"after {now() - began:.0f} s")

@@ -8,7 +8,7 @@ control=1: the RPC answers at once.
 
 import asyncio
 
-from rigs.basics import CONTROL, opt, sleep, spans, until
+from rigs.basics import CONTROL, opt, sleep, spans, within
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import report
 from rigs.epochs import AgaveRpc, Chain, as_member
@@ -25,7 +25,7 @@ async def case(net):
         as_member(n, slow if at >= 3 - opt("slow", 3) else quick, nodes[0])
     await asyncio.gather(*(n.start() for n in nodes))
     for n in nodes:
-        assert await until(lambda: known_tip(n), 100) and await until(n.ready, 20), (
+        assert await within(lambda: known_tip(n), 100) and await within(n.ready, 20), (
             f"{n} has no tip, or is not ready"
         )
     await sleep(opt("settle_s", 12))

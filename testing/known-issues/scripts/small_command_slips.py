@@ -6,7 +6,7 @@ set the tip.
 control=1 leaves `peers` alone, repeats the flag, or keeps the upstream up.
 """
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.blocks import Key
 from rigs.cluster import Node, main
 from rigs.commands import cli, report
@@ -37,7 +37,7 @@ async def case(net):
     node = Node(net, "node")
     if how == "blame":
         configure(node, upstream=f"{first.key.text}@{first.host}:8002")
-        assert await launch(node) and await until(node.ready, 20)
+        assert await launch(node) and await within(node.ready, 20)
         if not CONTROL:
             await first.stop()
         await sleep(6)
@@ -52,7 +52,7 @@ async def case(net):
     code, out, _ = await cli(net, "reload", "--config", first.config)
     configure(node, **listed(node), primary=first.key.text)
     assert await launch(node)
-    is_admitted = await until(node.ready, 10)
+    is_admitted = await within(node.ready, 10)
     net.say(f"reload exits {code} with {out!r}; the spare is admitted: {is_admitted}")
     return code == 0 and "spares" not in out and not is_admitted
 

@@ -9,7 +9,7 @@ In the control the second validator joins before the restart.
 
 import signal
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, until, within
 from rigs.blocks import Key
 from rigs.cluster import User, main
 from rigs.commands import gets_role, why_not_ready
@@ -28,7 +28,7 @@ async def case(net):
     leading = net.lead([primary])
     await sleep(3)
     leading.cancel()
-    assert await until(lambda: len(user.blocks) >= 3, 5)
+    await until(lambda: len(user.blocks) >= 3, 5)
     await primary.stop()
     assert await spare.set_identity(primary.key)
     assert await gets_role(spare, "member", 10)
@@ -39,8 +39,8 @@ async def case(net):
     assert await spare.start()
     if not CONTROL:
         assert await second.start()
-    is_back = await until(spare.ready, 30) and await gets_role(spare, "member", 10)
-    has_joined = await until(second.ready, 5)
+    is_back = await within(spare.ready, 30) and await gets_role(spare, "member", 10)
+    has_joined = await within(second.ready, 5)
     slot = min(user.blocks)
     code, _, error = await spare.command("fetch", slot, net.signed[slot].id, patience=5)
     net.say(

@@ -7,7 +7,7 @@ early=1: the source is unready from the first. old=0_6 or 6C29 runs that build o
 
 import os
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, until, within
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import report, why_not_ready
 from rigs.observers import Observer, keyed
@@ -41,10 +41,10 @@ async def case(net):
         if not node.up:
             await node.start()
         user = Consumer(node)
-        is_served = await until(lambda: user.events, opt("cut", 6))
+        is_served = await within(lambda: user.events, opt("cut", 6))
         net.say("serves:", bool(is_served), "|", await why_not_ready(node))
         net.heal()
-    assert await until(node.ready, 60)
+    await until(node.ready, 60)
     blocks = (await report(node))["blocks"]
     net.say(f"ready after {now() - node.started:.1f} s with {blocks} of {len(net.signed)} blocks")
     return blocks < 0.75 * len(net.signed)

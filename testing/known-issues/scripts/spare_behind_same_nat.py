@@ -6,7 +6,7 @@ Exit 1 unless the spare is fed, and after a failover the old primary.
 control=1 has the router turn such calls back in.
 """
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.cluster import Consumer, main
 from rigs.commands import gets_role, needs_no_repair, why_not_ready
 from rigs.joining import Epochs
@@ -28,11 +28,11 @@ async def case(net):
     await net.start(list(places))
     net.lead([a, b], sets=1, k=4)
     user = Consumer(primary)
-    assert await until(lambda: len(user.blocks) > 6, 20)
+    await until(lambda: len(user.blocks) > 6, 20)
     await spare.start()
 
     async def is_fed(node):
-        works = await until(node.ready, 40) and await until(lambda: needs_no_repair(node), 60)
+        works = await within(node.ready, 40) and await within(lambda: needs_no_repair(node), 60)
         net.say(node, "is fed:", bool(works), await why_not_ready(node))
         return works
 

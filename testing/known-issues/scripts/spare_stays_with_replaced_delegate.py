@@ -8,7 +8,7 @@ Options: wait=20 open=1 (no peer list) restart=1 (the spare is restarted as well
 
 import signal
 
-from rigs.basics import CHAIN, CONTROL, opt, sleep, until
+from rigs.basics import CHAIN, CONTROL, opt, sleep, until, within
 from rigs.blocks import Key
 from rigs.chains import chain
 from rigs.cluster import Consumer, main
@@ -43,20 +43,20 @@ async def case(net):
     await net.start([spare])
     user = Consumer(spare)
     chain(net, [b])
-    assert await until(lambda: len(user.blocks) >= 3, 10)
+    await until(lambda: len(user.blocks) >= 3, 10)
 
     if CONTROL:
         await old.stop(signal.SIGTERM)
     delegate(new)
     assert (await spare.reload())[0] == 0
     await net.start([new])
-    assert await until(lambda: has_role(new, "member"), 10)
+    await until(lambda: has_role(new, "member"), 10)
     if opt("restart", 0):
         await spare.stop(signal.SIGTERM)
         await spare.start()
     await sleep(2)
     slot = max(net.signed)
-    has_block = await until(lambda: slot in user.blocks, opt("wait", 20))
+    has_block = await within(lambda: slot in user.blocks, opt("wait", 20))
     net.say(user.account(net.signed), "| ready:", await spare.ready())
     net.say(
         f"the member is at {new.host}; the spare:", await place(spare), "old:", await old.role()

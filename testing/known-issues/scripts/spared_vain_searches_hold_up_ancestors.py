@@ -5,7 +5,7 @@ Exit 1 if any lot takes over 10 s. In the control no parent is made up.
 Options: liars=3 lots=4 every=35 ports=1 memory=LIMIT
 """
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.blocks import Version
 from rigs.chains import leaders
 from rigs.cluster import main
@@ -47,7 +47,7 @@ async def case(net):
             await sleep(0.2)
         assert await keeper.submit(Version(net.leader[slot], slot, chain[-1]).fragments())
         began = now()
-        await until(lambda: {v.name for v in chain} <= validator.blocks(), 100)
+        await within(lambda: {v.name for v in chain} <= validator.blocks(), 100)
         took.append(now() - began)
         missing = {e["slot"] for e in validator.lines if e["event"] == "missing"} & {
             v.slot for v in chain

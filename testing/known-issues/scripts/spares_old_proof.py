@@ -5,7 +5,7 @@ unbroken=0, a second control: the member lacks some skipped slots. earlier=N: N 
 come first.
 """
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.blocks import Block
 from rigs.chains import send
 from rigs.cluster import Node, User, main
@@ -42,8 +42,8 @@ async def case(net):
             0,
         )
 
-    at = await until(lambda: told(spare), 30)
-    await until(lambda: all(map(told, members)), opt("wait", 60))
+    at = await within(lambda: told(spare), 30)
+    await within(lambda: all(map(told, members)), opt("wait", 60))
     net.say(
         "spare reported it:",
         bool(at),

@@ -9,7 +9,7 @@ Exit 1 if fetch, History, a follower or a fill does not give the block, whose se
 import subprocess
 
 from rigs.api import epoch_request
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.blocks import Block, Key, flat
 from rigs.chains import chain, leaders
 from rigs.cluster import Node, main, write_leaders
@@ -39,19 +39,19 @@ async def case(net):
     await settle(node, flat(Block(stranger, slot, None))[: opt("wrong", 1)])
     await net.at(slot + 1)
     await settle(node, flat(child := net.block(slot + 1, parent if opt("fork", 0) else true)))
-    assert await until(lambda: tail.has(child), 10)
+    await until(lambda: tail.has(child), 10)
     write_leaders(files / "true.json", {slot: net.leader[slot]})
     subprocess.run([net.binary, "reload", "--data-dir", node.data], check=True, capture_output=True)
     await settle(node, [f for n in {0, 1, 2} - set(early) for f in true.sets[n].fragments])
     await net.at(slot + 2)
     chain(net, [node])
     last = net.tip() + 8
-    assert await until(lambda: tail.of(last, "block"), 60)
+    await until(lambda: tail.of(last, "block"), 60)
     if opt("restart", 0):
         await node.stop()
         await net.start([node])
     readers = follower, fill, Reader(node, "follow", "--from-slot", slot)
-    is_given = await until(lambda: all(it.has(true) for it in readers), opt("wait", 10))
+    is_given = await within(lambda: all(it.has(true) for it in readers), opt("wait", 10))
     for reader in tail, *readers:
         net.say(reader.story(slot))
     code, lines, said = await node.command("history", slot - 1, slot + 1)

@@ -6,7 +6,7 @@ Exit 1 if it says ready without the window. control=1: the entrypoint's host goe
 cut=0 leaves the cut out.
 """
 
-from rigs.basics import CONTROL, FIRST, now, opt, until
+from rigs.basics import CONTROL, FIRST, now, opt, until, within
 from rigs.cluster import Consumer, main
 from rigs.commands import report, why_not_ready
 from rigs.joining import Epochs, cluster, member
@@ -40,7 +40,7 @@ async def case(net):
     await net.start([second])
     await net.at(epochs.first(6))
     leading, user = net.lead([node, second], sets=1, k=4), Consumer(second)
-    assert await until(lambda: len(user.blocks) >= 16, 40)
+    await until(lambda: len(user.blocks) >= 16, 40)
     leading.cancel()
     await node.stop()
     node.wipe()
@@ -49,10 +49,10 @@ async def case(net):
     if opt("cut", 1):
         net.cut([node], [second])
     await node.start(entrypoint=[f"{it.host}:8002" for it in (retired, second)])
-    if not await until(node.ready, 5):
+    if not await within(node.ready, 5):
         net.say(await why_not_ready(node))
         net.heal()
-        assert await until(node.ready, 40)
+        await until(node.ready, 40)
     blocks = (await report(node))["blocks"]
     net.say(f"ready after {now() - node.started:.1f} s with {blocks} blocks")
     code, lines, error = await node.command("history", block.slot - 2, block.slot, patience=15)

@@ -11,7 +11,7 @@ control=1 has no stall.
 import collections
 import random
 
-from rigs.basics import CONTROL, FIRST, SLOT_S, now, opt, sleep, until
+from rigs.basics import CONTROL, FIRST, SLOT_S, now, opt, sleep, within
 from rigs.blocks import any_set
 from rigs.chains import leaders
 from rigs.cluster import Consumer, Node, main
@@ -82,7 +82,7 @@ async def case(net):
         await sleep(4)
         report("after the stall")
         await send()
-        is_whole = await until(lambda: set(slots) <= set(user.blocks), 8)
+        is_whole = await within(lambda: set(slots) <= set(user.blocks), 8)
         dropped = report("after the repeat")
         signed = {(it.slot, it.start): it.root.hex() for it in honest}
         given = collections.Counter((e["slot"], e["start"]) for e in events("range"))

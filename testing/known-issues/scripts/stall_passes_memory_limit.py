@@ -11,7 +11,7 @@ import re
 import subprocess
 from pathlib import Path
 
-from rigs.basics import CONTROL, FIRST, SLOT_S, now, opt, sleep, until
+from rigs.basics import CONTROL, FIRST, SLOT_S, now, opt, sleep, within
 from rigs.blocks import any_set
 from rigs.chains import leaders
 from rigs.cluster import Consumer, Node, main
@@ -60,7 +60,7 @@ async def case(net):
         await send(honest)
         disk.thaw()
         for _ in range(5):
-            if is_whole := await until(lambda: set(slots) <= set(user.blocks), 5):
+            if is_whole := await within(lambda: set(slots) <= set(user.blocks), 5):
                 break
             net.say(f"{len(user.blocks)} blocks have come")
             await send(honest)

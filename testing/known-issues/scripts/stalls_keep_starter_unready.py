@@ -6,7 +6,7 @@ Exit 1 if that node is not ready after 100 s.    control=1 (no stalls)
 
 import asyncio
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.chains import chain, leaders
 from rigs.cluster import main
 from rigs.commands import why_not_ready
@@ -33,7 +33,7 @@ async def case(net):
                 await sleep(9.5)
 
         async def gets_ready(it):
-            is_ready = await until(it.ready, opt("wait", 100))
+            is_ready = await within(it.ready, opt("wait", 100))
             net.say(it, f"after {now() - began:.0f} s:", is_ready or await why_not_ready(it))
             return is_ready
 

@@ -11,7 +11,7 @@ import re
 import shutil
 import signal
 
-from rigs.basics import CHAIN, CONTROL, opt, sleep, until
+from rigs.basics import CHAIN, CONTROL, opt, sleep, within
 from rigs.chains import chain, leaders
 from rigs.cluster import Consumer, main
 from rigs.commands import starts
@@ -82,7 +82,7 @@ async def case(net):
             return True
         refusal = (node.folder / "log").read_text().splitlines()[-1]
         os.chown(re.search(re.escape(str(node.data)) + r"[\w/.]*", refusal)[0], USER, USER)
-    return passed and await until(lambda: node.process.poll() is not None, 45)
+    return passed and await within(lambda: node.process.poll() is not None, 45)
 
 
 main(case)

@@ -6,7 +6,7 @@ Exit 1 if it does not become ready. With control=1, no chain is broken.
 
 import asyncio
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, within
 from rigs.blocks import Block, fragments_of
 from rigs.builds import release
 from rigs.chains import leaders
@@ -32,7 +32,7 @@ async def case(net):
     await node.stop()
     await net.at(net.tip() + 2)
     assert await node.start()
-    is_ready = await until(node.ready, 20)
+    is_ready = await within(node.ready, 20)
     assert not leading.done()
     net.say(await why_not_ready(node))
     return not is_ready

@@ -30,7 +30,7 @@ async def case(net):
         async def is_there():
             return await known_tip(node) > slot
 
-        assert await until(is_there, 60)
+        await until(is_there, 60)
         length = (await report(node))["window"]["slot_ms"]
         names = [it["name"] for it in await warnings(node)]
         net.say(slot - first - 32, "slots after the epoch, slots last", length, "ms", names)

@@ -3,7 +3,7 @@ the named node is the member again. It has the blocks, but is not ready, since i
 The observer must go back to it.     control=1: the disk has room.
 """
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.chains import leaders
 from rigs.cluster import Node, User, main
 from rigs.commands import gets_role, said
@@ -23,24 +23,24 @@ async def case(net):
     observer = Observer(net, "observer", upstream=keyed(primary), **small)
     await net.start([observer])
     user = User(observer, "--from-slot", net.tip() + 1)
-    assert await until(lambda: len(user.blocks) > 8, 20)
+    await until(lambda: len(user.blocks) > 8, 20)
     await primary.stop()
     assert await spare.set_identity(primary.key)
-    assert await until(lambda: said(observer, "followed an upstream"), 30)
+    await until(lambda: said(observer, "followed an upstream"), 30)
     await net.start([primary])
 
     async def has_failed():
         fill_disk(primary)
         return not await primary.ready()
 
-    assert CONTROL or await until(has_failed, 100)
+    assert CONTROL or await within(has_failed, 100)
     net.cut([spare], members)
     assert await primary.set_identity(primary.key)
     assert await gets_role(primary, "member", 20)
     net.say("the named node is the member again")
     first = net.tip() + 60
     await net.at(first + 11)
-    holds = await until(lambda: not lacking(net, user, first, first + 10), opt("wait", 20))
+    holds = await within(lambda: not lacking(net, user, first, first + 10), opt("wait", 20))
     net.say(account(net, user, first, net.tip() - 3), await primary.ready(), await spare.ready())
     await show(observer)
     return not holds

@@ -8,7 +8,7 @@ list=1 uses a peer list.
 
 import signal
 
-from rigs.basics import opt, until
+from rigs.basics import opt, until, within
 from rigs.blocks import flat
 from rigs.cluster import Consumer, listing, main
 from rigs.commands import Box, gets_role, warnings
@@ -35,7 +35,7 @@ async def case(net):
     async def lacks_member():
         return any(it["name"] == "no_member" for it in await warnings(spare))
 
-    assert await until(lacks_member, 60)
+    await until(lacks_member, 60)
     block = net.block(net.tip(), sets=1, k=32)
     consumer = Consumer(b, "--from-slot", block.slot)
     if not await spare.submit(flat(block), 20):
@@ -43,8 +43,8 @@ async def case(net):
         if opt("list", 0) or await spare.ready():
             return True
         await (old.take(old.key, "--force") if old.up else old.start())
-        assert await until(lambda: spare.submit(flat(block)), 30)
-    has_block = await until(lambda: block.slot in consumer.blocks, 30)
+        await until(lambda: spare.submit(flat(block)), 30)
+    has_block = await within(lambda: block.slot in consumer.blocks, 30)
     net.say("taken;", consumer.account([block.slot]))
     return not has_block
 

@@ -11,7 +11,7 @@ names a member that has not moved.
 import asyncio
 import signal
 
-from rigs.basics import CHAIN, now, opt, sleep, until
+from rigs.basics import CHAIN, now, opt, sleep, until, within
 from rigs.blocks import Key
 from rigs.cluster import Node, light, main
 from rigs.commands import has_role
@@ -56,13 +56,13 @@ async def case(net):
         await primary.stop(signal.SIGTERM)
         primary.host = net.new_address()
         await primary.start()
-        assert await until(lambda: has_role(primary, "member"), 10)
+        await until(lambda: has_role(primary, "member"), 10)
         moved = now()
 
         async def follows():
             return f"{primary.host}:8002".encode() in (await spare.status()).get(32, b"")
 
-        await until(follows, 40)
+        await within(follows, 40)
         took.append(round(now() - moved, 1))
     assert calls and not any(t.done() for t in tasks)
     net.say(

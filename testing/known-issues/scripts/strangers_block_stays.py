@@ -8,7 +8,7 @@ the right schedule from the start.
 
 import signal
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.blocks import Block, Key
 from rigs.chains import TINY, chain, leaders, send, write_schedule
 from rigs.cluster import User, light, main
@@ -32,7 +32,7 @@ async def case(net):
     chain(net, nodes)
     await net.at(slot)
     send(net, Block(stranger, slot, None, **TINY), [node])
-    assert await until(lambda: slot in user.blocks and slot in net.signed, 10)
+    await until(lambda: slot in user.blocks and slot in net.signed, 10)
     true_id = net.signed[slot].id
     assert (user.blocks[slot]["id"] == true_id) == bool(CONTROL)
 
@@ -40,7 +40,7 @@ async def case(net):
     await node.stop(signal.SIGTERM)
     node.flags.pop("schedule", None)
     await net.start([node])
-    is_replaced = await until(lambda: user.blocks[slot]["id"] == true_id, 40)
+    is_replaced = await within(lambda: user.blocks[slot]["id"] == true_id, 40)
     story = [it["event"] for it in user.events if it.get("slot") == slot]
     net.say(story)
     return not is_replaced or story.count("block") + story.count("abandoned") != 1

@@ -5,7 +5,7 @@ Exit 1 if a new subscriber never gets that block, or `slot` still blames its lea
 control=1: a whole set of the stranger's comes first. nodes=3: its peers have the true block.
 """
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.blocks import Block, Key
 from rigs.chains import chain, give, leaders
 from rigs.cluster import Node, main, write_leaders
@@ -32,7 +32,7 @@ async def case(net):
     chain(net, nodes)
     words = ["tail"], ["tail", "--fill"], ["follow"]
     readers = [Reader(node, *it, "--from-slot", slot) for it in words]
-    has = await until(lambda: readers[0].has(true), opt("patience", 10))
+    has = await within(lambda: readers[0].has(true), opt("patience", 10))
     await sleep(2)
     for reader in readers:
         net.say(reader.story(slot))

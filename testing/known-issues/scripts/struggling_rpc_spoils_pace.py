@@ -5,7 +5,7 @@ Options: slot_ms=400 (the chain's slots take 200), crawl_s=10, speed=0.5, dies=1
 control=1: the RPC dies at full pace. control=2: `slot-ms` is the chain's.
 """
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.blocks import Key
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import report
@@ -24,7 +24,7 @@ async def case(net):
         **SMALL,
     )
     await net.start([node])
-    assert await until(lambda: follows(node, chain), 10), "no tip"
+    assert await within(lambda: follows(node, chain), 10), "no tip"
     consumer = Consumer(node, "--live")
     feed = chain.feed([node])
     await sleep(opt("warm_s", 85))  # Until the first tip's trial is over.

@@ -8,7 +8,7 @@ Options: stuck=5
 
 import subprocess
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, until, within
 from rigs.blocks import Key
 from rigs.chains import give
 from rigs.cluster import Consumer, main
@@ -52,7 +52,7 @@ async def case(net):
     await sleep(5)
     healthy = Consumer(node, "--from-slot", first, fill=True)
     want = set(net.signed)
-    await until(lambda: want <= set(healthy.blocks), 30)
+    await within(lambda: want <= set(healthy.blocks), 30)
     net.say(healthy.account(want))
     net.say(
         "fetch of a block in the node's own log:",
@@ -61,7 +61,7 @@ async def case(net):
     lacking = want - set(healthy.blocks)
     for process in stuck:
         process.kill()
-    assert await until(lambda: want <= set(healthy.blocks), 30)
+    await until(lambda: want <= set(healthy.blocks), 30)
     net.say("once the five are gone, it has all")
     return lacking
 

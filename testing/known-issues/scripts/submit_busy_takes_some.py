@@ -7,7 +7,7 @@ Options: followers=11 memory=176MiB
 
 from pathlib import Path
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, within
 from rigs.builds import program
 from rigs.chains import leaders
 from rigs.cluster import Consumer, Node, main
@@ -27,7 +27,7 @@ async def case(net):
         await host.task
         assert host.code == 0, host.errors()
         answer = " ".join(host.lines[0])
-        is_begun = await until(lambda slot=slot: slot in [e.get("slot") for e in tail.events], 3)
+        is_begun = await within(lambda slot=slot: slot in [e.get("slot") for e in tail.events], 3)
         net.say(answer, "| ranges delivered:", is_begun)
         if "Busy" in answer and is_begun:
             return True

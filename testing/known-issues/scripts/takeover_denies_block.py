@@ -7,7 +7,7 @@ Exit 1 if a fetch says `not_found`, as it did in one run of three.
 import asyncio
 import collections
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.cluster import main
 from rigs.lone_holder import cluster, connect, fetch
 
@@ -31,7 +31,7 @@ async def case(net):
         heir = pair[turn % 2]
         members[3].pause()
         await sleep(0.15)
-        assert CONTROL or await until(lambda: heir.set_identity(members[1].key), 20)
+        assert CONTROL or await within(lambda: heir.set_identity(members[1].key), 20)
         await sleep(opt("slow", 1.2))
         members[3].resume()
     await sleep(4)

@@ -8,7 +8,7 @@ back=1: a later takeover with the validator's key must last.
 
 import signal
 
-from rigs.basics import CHAIN, CONTROL, opt, until
+from rigs.basics import CHAIN, CONTROL, opt, until, within
 from rigs.cluster import Node, light, main
 from rigs.commands import cli, for_people, gets_role, is_refused_for_takeover, report, said
 
@@ -34,15 +34,15 @@ async def case(net):
             return True
         (spare.data / "takeover").unlink()
     await spare.start(primary=None, delegation=file)
-    assert await gets_role(spare, "member", 20) and await until(spare.ready, 20)
+    assert await gets_role(spare, "member", 20) and await within(spare.ready, 20)
     delegation = (await report(spare))["member"]["delegation"]
     net.say(delegation, *said(spare, "took over"))
     net.say(*[it for it in (await for_people(spare, "status"))[1].split("\n") if "deleg" in it])
     if opt("back", 0):
-        assert await until(lambda: spare.set_identity(primary.key), 20)
+        await until(lambda: spare.set_identity(primary.key), 20)
         await spare.stop()
         await spare.start(primary=None, delegation=file)
-        return not (await gets_role(spare, "member", 20) and await until(spare.ready, 20))
+        return not (await gets_role(spare, "member", 20) and await within(spare.ready, 20))
     return not delegation["in_use"]
 
 

@@ -13,7 +13,7 @@ import hashlib
 import socket
 import struct
 
-from rigs.basics import CHAIN, CONTROL, now, opt, sleep, until
+from rigs.basics import CHAIN, CONTROL, now, opt, sleep, until, within
 from rigs.cluster import Node, light, listing, main
 from rigs.tickets import note, permit, ticket
 
@@ -81,7 +81,7 @@ async def tail(net, relay, _, mocks):
     async def is_accepted():
         return (await status(relay))["outcomes"]["accepted"]
 
-    return not await until(is_accepted, 5)
+    return not await within(is_accepted, 5)
 
 
 async def case(net):
@@ -96,7 +96,7 @@ async def case(net):
     async def know_all():
         return all([(await status(it))["flood"]["ticket_holders"] >= 3 for it in nodes])
 
-    assert await until(know_all, 30)
+    await until(know_all, 30)
     by = dict(probes=probes, notes=notes, clock=clock, tail=tail)[opt("by", "probes")]
     return await by(net, *nodes, mocks)
 

@@ -47,7 +47,7 @@ async def case(net):
             net.send(flat(net.block(net.head.slot + 1, k=4)), [node])
 
     asyncio.ensure_future(lead())
-    assert await until(lambda: len(consumer.blocks) > 30, 30)
+    await until(lambda: len(consumer.blocks) > 30, 30)
     is_lacking = (await node.command("fetch", block.slot, block.id))[0] != 0
     net.say(
         f"slot {block.slot}: the consumer got "

@@ -9,7 +9,7 @@ Exit 1 if the block is whole on the disk, and 30 s later the subscription has no
 follower no `block`.
 """
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.chains import leaders, send_next
 from rigs.cluster import Node, main
 from rigs.commands import said
@@ -52,7 +52,7 @@ async def case(net):
         if CONTROL:
             await sleep(0.3)
         net.send(block.sets[-1].fragments, nodes)
-        assert await until(lambda: said(node, "whole again"), 5), "the set did not come back"
+        assert await within(lambda: said(node, "whole again"), 5), "the set did not come back"
         await sleep(1)
         began = now()
         assert torn_count(node) == 0

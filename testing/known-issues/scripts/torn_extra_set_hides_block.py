@@ -10,7 +10,7 @@ Exit 1 unless a new follower, a new subscription and `fetch` all get the block a
 
 import random
 
-from rigs.basics import now, opt, sleep, until
+from rigs.basics import now, opt, sleep, until, within
 from rigs.blocks import make_set
 from rigs.chains import leaders, send_next
 from rigs.cluster import Node, main
@@ -29,7 +29,7 @@ async def case(net):
     block = net.head
     slot = block.slot
     await send_next(net, nodes, opt("children", 0))
-    assert await until(lambda: before.has(block) and before.has(net.head), 5)
+    await until(lambda: before.has(block) and before.has(net.head), 5)
     before.stop()
     await sleep(1.5)
     extra, _ = make_set(
@@ -55,7 +55,7 @@ async def case(net):
     def has_all():
         return all(reader.has(block) for reader in readers)
 
-    await until(has_all, 10)
+    await within(has_all, 10)
     code, _, why = await node.command("fetch", slot, block.id)
     for reader in readers:
         net.say(reader.story(slot))

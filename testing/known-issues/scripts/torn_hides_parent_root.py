@@ -11,7 +11,7 @@ after a restart.
 import copy
 import signal
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, until, within
 from rigs.blocks import flat
 from rigs.chains import leaders, send_next
 from rigs.cluster import Node, main
@@ -51,12 +51,12 @@ async def case(net):
     def is_told():
         return tail.of(child.slot, "conflict")
 
-    assert await until(lambda: tail.has(parent) and tail.has(child), 5)
-    if not await until(is_told, 10):
+    await until(lambda: tail.has(parent) and tail.has(child), 5)
+    if not await within(is_told, 10):
         await node.stop(signal.SIGTERM)
         await net.start([node])
         net.send(flat(parent) + flat(child), [node])
-        await until(is_told, 5)
+        await within(is_told, 5)
     net.say(tail.story(parent.slot))
     net.say(tail.story(child.slot))
     return not is_told()

@@ -14,7 +14,7 @@ import asyncio
 import collections
 import signal
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, until, within
 from rigs.blocks import flat
 from rigs.chains import leaders
 from rigs.cluster import main
@@ -44,7 +44,7 @@ async def give_late(block, giver, bystander, node, tail):
     await net.at(slot + 12)
     await bystander.stop()
     net.heal("giver")
-    assert await until(lambda: tail.late, 30)
+    await until(lambda: tail.late, 30)
     await asyncio.gather(node.stop(), giver.stop())
 
 
@@ -55,12 +55,12 @@ async def crash_before_replacing(node, users):
     for user in users:
         user.process.send_signal(signal.SIGSTOP)
     await node.start()
-    assert await until(torn.exists, 10)
+    await until(torn.exists, 10)
     await node.stop(signal.SIGTERM)
     run("cp", "-a", node.data, before)
     node.net.heal()
     await node.start()
-    assert await until(lambda: torn.read_bytes() != (before / "log/torn").read_bytes(), 30)
+    await until(lambda: torn.read_bytes() != (before / "log/torn").read_bytes(), 30)
     await node.stop()
     torn.replace(before / "log/torn")
     node.wipe()
@@ -85,7 +85,7 @@ async def case(net):
         await give_late(own, *helpers, node, users[0])
     for number, one in enumerate([] if helpers else own.sets[: opt("sets", 3)]):
         net.send(one.fragments, [node])
-        assert await until(lambda: all(it.counts["range"] > number for it in users), 5)
+        await until(lambda: all(it.counts["range"] > number for it in users), 5)
     await node.stop()
     _, records = commits(segments(node)[0])[0][-1]
     *_, at = [at for _, _, at, size in records if size > 10_000]
@@ -99,7 +99,7 @@ async def case(net):
     net.heal()
     await node.start()
     faults = []
-    if not await until(node.ready, opt("patience", 15)):
+    if not await within(node.ready, opt("patience", 15)):
         faults.append(f"it is not ready: {(await node.command('status'))[1]}"[:500])
     users += record(net, node, "new", slot)
 

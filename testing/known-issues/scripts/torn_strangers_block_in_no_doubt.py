@@ -8,7 +8,7 @@ Exit 1 if that `late` lacks `maybe_had`. control=1 tears nothing.
 import signal
 
 from rigs.api import Stock
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.blocks import Key, flat
 from rigs.chains import chain, leaders, write_schedule
 from rigs.cluster import Consumer, main
@@ -35,7 +35,7 @@ async def case(net):
         net.send(flat(right), [peer])
         await bystander.stop()
         net.send(wrong.sets[0].fragments + wrong.sets[1].fragments, [node])
-        assert await until(lambda: sum(it["event"] == "range" for it in user.events) == 2, 30)
+        await until(lambda: sum(it["event"] == "range" for it in user.events) == 2, 30)
         await tear(node, wrong.sets[2])
         await net.at(slot + 12)
         # Two starters that reach only each other would wait for the peer.
@@ -45,15 +45,15 @@ async def case(net):
         await net.start([node])
         client = Stock(node, slot, gap_if_too_old=True)
         chain(net, net.nodes)
-        assert await until(lambda: any(it > slot + 14 for it in client.slots("block")), 30)
-        assert await until(lambda: slot in client.slots("block" if CONTROL else "abandoned"), 30)
+        await until(lambda: any(it > slot + 14 for it in client.slots("block")), 30)
+        await until(lambda: slot in client.slots("block" if CONTROL else "abandoned"), 30)
         client.close()
         await node.stop(signal.SIGTERM)
         node.flags.pop("schedule")
         net.heal("peer")
         await net.start([node])
         client = Stock(node, client.cursor, gap_if_too_old=True)
-        assert await until(lambda: slot in client.slots("late"), 60), client.error
+        assert await within(lambda: slot in client.slots("late"), 60), client.error
         client.close()
         net.say([it for it in client.events if it["slot"] == slot])
         return not any(it["is_doubted_late"] and it["slot"] == slot for it in client.events)

@@ -10,7 +10,7 @@ member can't get it from that one.
 import collections
 import signal
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, until, within
 from rigs.blocks import any_set, flat
 from rigs.chains import leaders
 from rigs.cluster import main
@@ -48,12 +48,12 @@ async def case(net):
     net.versions[slot] += [block, block]
     users = record(net, node, "old", slot)
     net.send(flat(block), net.nodes)
-    assert await until(lambda: all(it.has(block) for it in users), 5)
+    await until(lambda: all(it.has(block) for it in users), 5)
     stray = any_set(net.leader[slot], slot, 12, 12, opt("start", 48), 100, bytes.fromhex(block.id))
     net.send(stray.data[:1], [node])
-    assert await until(lambda: any(it.startswith("conflict") for it in users[0].counts), 5)
+    await until(lambda: any(it.startswith("conflict") for it in users[0].counts), 5)
     net.send(stray.data + stray.parity, [node])
-    assert await until(lambda: len(logged_sets(node)) > len(block.sets), 5)
+    await until(lambda: len(logged_sets(node)) > len(block.sets), 5)
     await node.stop()
     if not CONTROL:
         flip(segments(node)[0], logged_sets(node)[-1] + 1000)
@@ -66,7 +66,7 @@ async def case(net):
     for when in ("new", "last"):
         await node.stop(signal.SIGTERM)
         await node.start()
-        if not await until(node.ready, 15):
+        if not await within(node.ready, 15):
             faults.append(f"it is not ready: {(await node.command('status'))[1]}"[:500])
         users += record(net, node, when, slot)
         for _ in range(15):

@@ -11,7 +11,7 @@ Exit 1 if `patience` (30) seconds later a follower lacks the block, although the
 again every second.
 """
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.chains import leaders, send_next
 from rigs.cluster import Node, main
 from rigs.commands import said
@@ -58,9 +58,9 @@ async def case(net):
         )
         follow.stop()
         print(*said(node, "tor"), sep="\n")
-        if opt("mends", 0) and not await until(lambda: torn_count(node) == 0, 20):
+        if opt("mends", 0) and not await within(lambda: torn_count(node) == 0, 20):
             return True
-        return not (follow.has(block) and await until(node.ready, 15))
+        return not (follow.has(block) and await within(node.ready, 15))
 
 
 main(case)

@@ -13,7 +13,7 @@ import random
 import socket
 import struct
 
-from rigs.basics import CHAIN, CONTROL, opt, sleep, until
+from rigs.basics import CHAIN, CONTROL, opt, sleep, within
 from rigs.blocks import Block, Key
 from rigs.cluster import Consumer, Node, main
 
@@ -57,7 +57,7 @@ async def case(net):
             burst([packet + extra for packet in packets[at : at + 64]])
             await sleep(0.02)
     came = (
-        await until(lambda: slot in consumer.blocks or node.process.poll() is not None, 10)
+        await within(lambda: slot in consumer.blocks or node.process.poll() is not None, 10)
         and slot in consumer.blocks
     )
     net.say(

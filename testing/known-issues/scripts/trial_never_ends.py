@@ -5,7 +5,7 @@ lull of 30 slots. With restart=1, the node is killed while the two disagree.
 Exit 1 if no block comes in 70 s (RP5). control=1: there is no rate limit.
 """
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.cluster import Consumer, Node, light, main
 from rigs.commands import do_rpcs_disagree, said
 from rigs.epochs import BY_RPC, AgaveRpc, LateLeader, stored
@@ -18,17 +18,17 @@ async def case(net):
     light(net)
     node = Node(net, "node", rpc=[first.url, second.url], slot_ms=400, **BY_RPC)
     await net.start([node])
-    assert await until(lambda: 6000 in stored(node), 10)
+    await until(lambda: 6000 in stored(node), 10)
     first.refuses = lambda method: method == "getLeaderSchedule" and not CONTROL
     second.is_up = True
     if opt("restart", 0):
-        assert await until(lambda: do_rpcs_disagree(node), 30)
+        await until(lambda: do_rpcs_disagree(node), 30)
         await node.stop()
         await net.start([node])
     await chain.at(5030)
     consumer = Consumer(node, "--from-slot", 5031)
     chain.feed([node])
-    came = await until(lambda: consumer.blocks, 70)
+    came = await within(lambda: consumer.blocks, 70)
     net.say(len(consumer.blocks), "of", len(net.signed), "blocks;", *said(node, "an RPC")[-2:])
     return not came
 

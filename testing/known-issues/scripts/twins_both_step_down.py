@@ -9,7 +9,7 @@ Options: members=3 listed=0 tries=8 pause=1
 
 import asyncio
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.chains import chain, leaders
 from rigs.cluster import Node, main
 
@@ -43,7 +43,7 @@ async def case(net):
         async def settled():
             return sorted(await roles()) == ["member", "spare"]
 
-        is_good = await until(settled, 15)
+        is_good = await within(settled, 15)
         net.say(turn, await roles(), "ready:", [await n.ready() for n in twins])
         if not is_good:
             print(*[(n.folder / "log").read_text()[-700:] for n in twins], sep="\n")

@@ -6,7 +6,7 @@ Options: vain=2 followers=1 sets=5 wait=10 hung=1 (it is paused instead) at=memb
 members=4 liar=1 (a mock that is always "catching up" takes its place)
 """
 
-from rigs.basics import CONTROL, now, opt, until
+from rigs.basics import CONTROL, now, opt, until, within
 from rigs.blocks import Block, flat
 from rigs.chains import TINY, leaders, send
 from rigs.cluster import Consumer, main
@@ -40,13 +40,13 @@ async def case(net):
             continue
         for node in members:
             assert await node.submit(flat(parent if node is holder else rival))
-    assert await until(lambda: all(len(it.blocks) == REAL + VAIN for it in logs), 10)
+    await until(lambda: all(len(it.blocks) == REAL + VAIN for it in logs), 10)
     net.heal()
 
     def slots_with(reader, event):
         return {e["slot"] for e in reader.events if e["event"] == event}
 
-    assert await until(lambda: all(len(slots_with(it, "conflict")) == REAL for it in logs), 40)
+    await until(lambda: all(len(slots_with(it, "conflict")) == REAL for it in logs), 40)
     if CONTROL or opt("hung", 0):
         await net.start([odd])
     elif opt("liar", 0):
@@ -60,11 +60,11 @@ async def case(net):
     node = upstream if opt("at", "") == "member" else observer
     users = [Reader(node, "follow", "--from-slot", first) for _ in range(opt("followers", 1))]
     vain = {it.parent.slot for it in children[REAL:]}
-    assert await until(lambda: vain <= slots_with(users[0], "missing"), 10)
+    await until(lambda: vain <= slots_with(users[0], "missing"), 10)
     for child in children[:REAL]:
         send(net, child, members)
     began, real = now(), [it.parent for it in children[:REAL]]
-    have_come = await until(lambda: all(u.has(it) for u in users for it in real), opt("wait", 10))
+    have_come = await within(lambda: all(u.has(it) for u in users for it in real), opt("wait", 10))
     for user in users:
         ids = {it.id for it in real}
         blocks = [e for e in user.events if e["event"] == "block" and e["id"] in ids]

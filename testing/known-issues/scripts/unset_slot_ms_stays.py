@@ -8,7 +8,7 @@ ms=N gives the upstreams another length.
 
 import signal
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, within
 from rigs.chains import leaders
 from rigs.cluster import main
 from rigs.commands import Box, report
@@ -41,7 +41,7 @@ async def case(net):
     async def is_right():
         return await length() == theirs
 
-    is_faulty = not await until(is_right, 20)
+    is_faulty = not await within(is_right, 20)
     net.say("slots last", await length(), "ms, and should last", theirs)
     return is_faulty
 

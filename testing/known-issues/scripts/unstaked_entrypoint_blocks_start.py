@@ -5,7 +5,7 @@ Exit 1 if it is not ready within 20 s, though it names itself. control=1 keeps b
 entry=self|both|other names its entrypoints, wipe=0 keeps its folder, and gone=1 stops the other.
 """
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, within
 from rigs.cluster import main
 from rigs.commands import why_not_ready
 from rigs.joining import Epochs, cluster
@@ -26,7 +26,7 @@ async def case(net):
         await other.stop()
     entries = dict(self=[node], both=nodes, other=[other])[opt("entry", "both")]
     await node.start(entrypoint=[f"{it.host}:8002" for it in entries])
-    is_ready = await until(node.ready, 20)
+    is_ready = await within(node.ready, 20)
     net.say("after:", await why_not_ready(node) or "ready")
     return not is_ready
 

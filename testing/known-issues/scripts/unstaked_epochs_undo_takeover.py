@@ -8,7 +8,7 @@ control=1: the spare has not restarted.
 
 import signal
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.blocks import Key
 from rigs.cluster import Consumer, Node, main
 from rigs.commands import gets_role, said, why_not_ready
@@ -37,7 +37,7 @@ async def case(net):
     assert await spare.set_identity(primary.key) and await gets_role(spare, "member", 10)
     if opt("rotated", 0):
         await chain.at(251 * 20)
-        assert await until(lambda: spare.set_identity(key), 10)
+        await until(lambda: spare.set_identity(key), 10)
     if not CONTROL:
         await chain.at(opt("stop", 0) * 20)
         await spare.stop(signal.SIGTERM)
@@ -45,7 +45,7 @@ async def case(net):
         await spare.start()
     await chain.at(out.stop * 20)
     consumer = Consumer(spare, "--from-slot", chain.tip())
-    has_blocks = await until(lambda: len(consumer.blocks) > 10, 40)
+    has_blocks = await within(lambda: len(consumer.blocks) > 10, 40)
     net.say(len(consumer.blocks), "blocks;", await spare.role(), await why_not_ready(spare))
     net.say(*said(spare, "took over"))
     return not has_blocks

@@ -5,7 +5,7 @@ settings names that key (OB3). control=1: the dropped upstream was right.
 
 import signal
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.blocks import Block, Key
 from rigs.chains import leaders
 from rigs.cluster import User, main, write_leaders
@@ -34,7 +34,7 @@ async def case(net):
     user, slot = User(observer), (net.tip() // 16 + 1) * 16
     await net.at(slot)
     net.send(Block(false, slot, None, sets=1, k=4).sets[0].fragments, [observer])
-    net.say("gave the wrong key's block:", took := await until(lambda: slot in user.blocks, 3))
+    net.say("gave the wrong key's block:", took := await within(lambda: slot in user.blocks, 3))
     return took
 
 

@@ -22,7 +22,7 @@ async def case(net):
     second.delay = {"getLeaderSchedule": 0.5}
     node = Node(net, "node", rpc=[first.url, second.url], slot_ms=400, **BY_RPC)
     await node.start(None if CONTROL else OLDER)
-    assert await until(node.ready, 30)
+    await until(node.ready, 30)
     chain.feed([node])
     await chain.at(5020)
     await node.stop(signal.SIGTERM)

@@ -26,7 +26,7 @@ async def case(net):
     async def is_in_epoch():
         return await known_tip(node) > first
 
-    assert await until(is_in_epoch, 30)
+    await until(is_in_epoch, 30)
     length = (await report(node))["window"]["slot_ms"]
     net.say("slots last", length, "ms")
     return length != 200

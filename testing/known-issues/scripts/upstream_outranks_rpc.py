@@ -5,7 +5,7 @@ signs.
 control=1: the upstream is named without its key.
 """
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.blocks import Block, Key
 from rigs.chains import leaders
 from rigs.cluster import User, main, write_leaders
@@ -38,7 +38,7 @@ async def case(net):
     net.send(forged.sets[0].fragments, [upstream])
     await net.at(first + 34)
     last = first + 31
-    await until(lambda: set(range(first, last + 1)) <= user.came(), opt("wait", 40))
+    await within(lambda: set(range(first, last + 1)) <= user.came(), opt("wait", 40))
     took = user.blocks.get(slot, {}).get("id") == forged.id
     net.say(
         account(net, user, first, last),

@@ -4,7 +4,7 @@ Exit 1 if the observer says `not_found` of a block of that epoch, which the upst
 hold, or never says it of a block that nobody has. In the control the upstream has the epoch too.
 """
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, until, within
 from rigs.blocks import Block
 from rigs.cluster import Consumer, Node, main, write_leaders
 from rigs.lone_holder import connect, fetch
@@ -17,7 +17,7 @@ async def case(net):
     await net.start(old)
     tail = Consumer(old[0])
     net.lead(old, sets=1, k=4)
-    assert await until(lambda: len(tail.blocks) > 40, 60)
+    await until(lambda: len(tail.blocks) > 40, 60)
     block = net.signed[min(tail.blocks)]
     leaders = {slot: key for slot, key in net.leader.items() if CONTROL or slot > block.slot + 4}
     new.flags |= dict(schedule=write_leaders(new.folder / "schedule.json", leaders), observers=4)
@@ -32,7 +32,7 @@ async def case(net):
     async def is_denied():
         return await fetch(connect(node), unsent) == "NOT_FOUND"
 
-    return answer == "NOT_FOUND" or not await until(is_denied, 30)
+    return answer == "NOT_FOUND" or not await within(is_denied, 30)
 
 
 main(case)

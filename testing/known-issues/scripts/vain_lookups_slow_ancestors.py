@@ -10,7 +10,7 @@ import asyncio
 import collections
 import os
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.blocks import flat
 from rigs.cluster import Node, main
 from rigs.records import Recorder
@@ -52,7 +52,7 @@ async def case(net):
     ]
     await sleep(1)
     began, user = now(), Recorder(net, "follow", [node], "follow", "--from-slot", first)
-    await until(lambda: len(user.blocks) == len(net.signed), 10)
+    await within(lambda: len(user.blocks) == len(net.signed), 10)
     net.say(f"{len(user.blocks)} blocks in {now() - began:.1f} s, beside {len(others)} others")
     return now() > began + 5
 

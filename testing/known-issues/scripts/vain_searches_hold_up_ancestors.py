@@ -11,7 +11,7 @@ Options: how=reader|liars liars=3 patience=60
 
 import asyncio
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.blocks import Version
 from rigs.chains import leaders
 from rigs.cluster import main
@@ -84,7 +84,7 @@ async def case(net):
     def lacking():
         return {v.name for v in chain} - validator.blocks()
 
-    await until(lambda: not lacking(), opt("patience", 60))
+    await within(lambda: not lacking(), opt("patience", 60))
     missing = {e["slot"] for e in validator.lines if e["event"] == "missing"} & {
         v.slot for v in chain
     }

@@ -6,7 +6,7 @@ version=1 also sets `--chain-version`. control=1: the RPC has the full API.
 
 import json
 
-from rigs.basics import CHAIN, CONTROL, opt, until
+from rigs.basics import CHAIN, CONTROL, opt, within
 from rigs.blocks import Key
 from rigs.cluster import Node, main
 from rigs.commands import report
@@ -26,7 +26,7 @@ async def case(net):
         **SMALL,
     )
     await node.start()
-    has_tip = await until(lambda: follows(node, chain), 10)
+    has_tip = await within(lambda: follows(node, chain), 10)
     told = (node.folder / "log").read_text() + json.dumps(await report(node))
     net.say("has a tip:", has_tip, "log:", (node.folder / "log").read_text()[-300:])
     return not has_tip and "full-rpc-api" not in told

@@ -7,7 +7,7 @@ Options: wait=100
 
 import subprocess
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.chains import start_fed
 from rigs.cluster import Node, main
 from rigs.remote import ENTRIES_PORT, Entries, open_ports
@@ -18,7 +18,7 @@ async def case(net):
     open_ports(net, [node], api=False, entries=True)
     feeding = await start_fed(net, node)
     clients = [Entries(node) for _ in range(22)]
-    assert await until(lambda: all(c.got for c in clients), 20), [c.error for c in clients]
+    assert await within(lambda: all(c.got for c in clients), 20), [c.error for c in clients]
     if CONTROL:
         feeding.cancel()
         await sleep(2)
@@ -46,7 +46,7 @@ async def case(net):
     await sleep(1)
     feeding.cancel()
     net.send(net.block(net.tip() + 2, sets=1, k=4).sets[0].fragments, [node])
-    await until(lambda: again.got or again.error, 5)
+    await within(lambda: again.got or again.error, 5)
     net.say("a new client:", again.error or f"{len(again.got)} slots")
     return not again.got
 

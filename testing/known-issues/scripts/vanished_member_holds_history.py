@@ -17,7 +17,7 @@ async def case(net):
     user = Consumer(caller)
     for slot in range(FIRST - 99, FIRST):
         net.send(flat(net.block(slot, **TINY)), net.nodes)
-    assert await until(lambda: set(net.signed) <= set(user.blocks), 20)
+    await until(lambda: set(net.signed) <= set(user.blocks), 20)
     for is_cut in False, not CONTROL:
         if is_cut:
             net.cut([gone], [caller, other])

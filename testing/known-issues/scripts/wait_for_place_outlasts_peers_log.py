@@ -9,7 +9,7 @@ missed=30 is a whole, longer window. Exit 1 also if the node then serves before 
 import signal
 
 from rigs.api import Stock
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, until, within
 from rigs.chains import chain, leaders
 from rigs.cluster import Consumer, main
 
@@ -24,7 +24,7 @@ async def case(net):
     while len(net.signed) < 70:
         if not CONTROL:
             visitor = Stock(node, "live")
-            assert await until(lambda visitor=visitor: visitor.cursor, 30)
+            await until(lambda visitor=visitor: visitor.cursor, 30)
             visitor.close()
         await sleep(1)
     await node.stop(signal.SIGTERM)
@@ -34,11 +34,11 @@ async def case(net):
         net.throttle([node], "30mbit")
     await node.start()
     if opt("missed", 0):
-        assert await until(lambda: max(user.blocks) >= missed.start, 45)
+        await until(lambda: max(user.blocks) >= missed.start, 45)
         if not await node.ready():
             net.say(f"it serves after {now() - node.started:.0f} s, but is not ready")
             return True
-    has_all = await until(lambda: all(slot in user.blocks for slot in missed), 45)
+    has_all = await within(lambda: all(slot in user.blocks for slot in missed), 45)
     net.say(f"after {now() - node.started:.0f} s", user.account(missed))
     return not has_all
 

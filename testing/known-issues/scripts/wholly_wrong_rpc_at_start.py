@@ -5,7 +5,7 @@ Exit 1 if a block is lost from `grace` slots after the first on. Options: grace=
 control=1: both RPCs are right.
 """
 
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.cluster import Consumer, Node, light, main
 from rigs.epochs import BY_RPC, AgaveRpc, LateLeader
 
@@ -24,7 +24,7 @@ async def case(net):
     chain.feed([node])
     wanted = range(first + opt("grace", 12), first + opt("grace", 12) + 20)
     await chain.at(wanted.stop)
-    has_all = await until(lambda: set(wanted) <= set(consumer.blocks), 10)
+    has_all = await within(lambda: set(wanted) <= set(consumer.blocks), 10)
     net.say(consumer.account(range(first, wanted.stop)))
     return not has_all
 

@@ -9,7 +9,7 @@ import json
 import signal
 import subprocess
 
-from rigs.basics import CHAIN, CONTROL, sleep, until
+from rigs.basics import CHAIN, CONTROL, sleep, until, within
 from rigs.chains import chain, leaders
 from rigs.cluster import main
 
@@ -48,7 +48,7 @@ async def case(net):
     start()
     b.flags["metrics"] = None if CONTROL else f"{b.host}:9102"
     await net.start([b])
-    assert await until(a.ready, 30)
+    await until(a.ready, 30)
     chain(net, [a, b])
     await sleep(2)
     save("0.0.0.0:9102")
@@ -57,7 +57,7 @@ async def case(net):
     await a.stop(signal.SIGTERM)
     start()
     # A start waits 30 s for a port.
-    is_up = await until(lambda: a.call("Status"), 35)
+    is_up = await within(lambda: a.call("Status"), 35)
     net.say(turn, "|", (a.folder / "log").read_text().splitlines()[-1])
     await a.stop()
     net.crashes.clear()

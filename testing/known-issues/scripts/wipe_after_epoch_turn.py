@@ -6,7 +6,7 @@ Exit 1 if the node says that it is ready, and 25 s later the consumer still lack
 window that all three peers hold. The control does the same within one epoch.
 """
 
-from rigs.basics import CONTROL, FIRST, until
+from rigs.basics import CONTROL, FIRST, within
 from rigs.cluster import User, main
 from rigs.commands import why_not_ready
 from rigs.joining import Epochs, cluster
@@ -25,10 +25,10 @@ async def case(net):
     node.wipe()
     await net.at(FIRST + 55)
     assert await node.start()
-    if not await until(node.ready, 20):
+    if not await within(node.ready, 20):
         return net.say("not ready:", await why_not_ready(node))
     wanted = set(net.signed)
-    await until(lambda: wanted <= set(user.blocks), 25)
+    await within(lambda: wanted <= set(user.blocks), 25)
     net.say("ready", await node.ready(), user.account(wanted))
     return not wanted <= set(user.blocks)
 

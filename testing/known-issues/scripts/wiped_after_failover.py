@@ -11,7 +11,7 @@ Options: how=wipe|force
 """
 
 from rigs.api import field
-from rigs.basics import CONTROL, opt, sleep, until
+from rigs.basics import CONTROL, opt, sleep, within
 from rigs.cluster import User, main
 from rigs.commands import report
 from rigs.joining import Epochs, cluster, member
@@ -48,7 +48,7 @@ async def case(net):
             return True
         net.heal()
     user = User(spare, "--live")
-    works = await until(lambda: user.blocks, 40)
+    works = await within(lambda: user.blocks, 40)
     it = await report(spare)
     net.say(
         "ready",

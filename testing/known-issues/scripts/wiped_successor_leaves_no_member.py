@@ -10,7 +10,7 @@ blocks, which must not be. `set-identity` must then settle it, unforced.
 import shutil
 import signal
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, opt, until, within
 from rigs.cluster import listing, main
 from rigs.commands import Box, for_people, gets_role, warnings, why_not_ready
 from rigs.joining import Epochs
@@ -55,12 +55,12 @@ async def case(net):
 
     # Without a list, the wiped node has no way to the other members.
     refuses = not opt("list", 0)
-    if opt("operator", 0) and await until(both_say_so, 60):
+    if opt("operator", 0) and await within(both_say_so, 60):
         if refuses:
-            assert await until(says_it_refuses, 30)
+            await until(says_it_refuses, 30)
             assert not await spare.ready()
         assert (await spare.take(old.key))[0] == 0
-    if await until(is_settled, 60):
+    if await within(is_settled, 60):
         return False
     for node in old, spare:
         code, text = await for_people(node, "status")

@@ -8,7 +8,7 @@ Options: patience=75
 
 import signal
 
-from rigs.basics import CONTROL, now, opt, sleep, until
+from rigs.basics import CONTROL, now, opt, sleep, within
 from rigs.blocks import Key
 from rigs.chains import chain_to, leaders
 from rigs.cluster import Consumer, main
@@ -43,7 +43,7 @@ async def case(net):
     net.say(tail.account(due), await findings())
     await node.stop(signal.SIGTERM)
     await node.start()
-    ready = await until(node.ready, opt("patience", 75))
+    ready = await within(node.ready, opt("patience", 75))
     net.say(f"{now() - node.started:.0f} s after the restart, ready: {ready}", await findings())
     return unended or not ready
 

@@ -11,7 +11,7 @@ The node stands alone, or has `peers` that go by the clock, or with all=1 by the
 Options: how=stays|halt|creeps|first-ahead|first-lags|replayed far=600 peers=0 all=1 control=1
 """
 
-from rigs.basics import opt, sleep, until
+from rigs.basics import opt, sleep, within
 from rigs.blocks import Block, Key, flat
 from rigs.cluster import Consumer, Net, Node, main
 from rigs.rpc import MockRpc, tip_of
@@ -58,8 +58,8 @@ async def case(net: Net) -> bool:
     await lead(3 * WINDOW_BEHIND)
     rpc.error = rpc.drift = 0
     await lead(8)
-    is_mended = await until(is_tip_right, 1)
-    is_whole = await until(lambda: set(net.signed) <= set(tail.blocks), 3)
+    is_mended = await within(is_tip_right, 1)
+    is_whole = await within(lambda: set(net.signed) <= set(tail.blocks), 3)
     net.say(tail.account(net.signed), f"; the tip is right again: {is_mended}")
     return not (is_whole and is_mended)
 

@@ -11,7 +11,7 @@ events that a consumer had.
 import os
 import signal
 
-from rigs.basics import CONTROL, opt, sleep, spans, until
+from rigs.basics import CONTROL, opt, sleep, spans, until, within
 from rigs.blocks import flat
 from rigs.chains import leaders, send_next
 from rigs.cluster import Node, main
@@ -27,7 +27,7 @@ async def case(net):
     first = net.tip() + 1
     tail = Reader(node, "tail", "--from-slot", first)
     await send_next(net, [node], 24, sets=1, k=4)
-    assert await until(lambda: tail.has(net.head), 5)
+    await until(lambda: tail.has(net.head), 5)
     await sleep(2)
     tail.stop()
     await node.stop(signal.SIGTERM)
@@ -48,7 +48,7 @@ async def case(net):
     again = Reader(node, "tail", "--from-slot", first)
     for block in net.signed.values():
         net.send(flat(block), [node])
-    await until(lambda: all(map(again.has, net.signed.values())), 5)
+    await within(lambda: all(map(again.has, net.signed.values())), 5)
     old, new = (
         {e["slot"]: e["seq"] for e in it.events if e["event"] == "range"} for it in (tail, again)
     )

@@ -4,7 +4,7 @@ import contextlib
 import signal
 
 from recording.world import Spell
-from rigs.basics import now, opt, sleep, until
+from rigs.basics import now, opt, sleep, within
 
 KINDS = "kill,kill,stop,pause,wipe,old,move,cut,split,no_udp,rpc,all,failover,failover"
 
@@ -37,7 +37,7 @@ async def restart(world, kind, nodes, seconds):
         # A rolling upgrade, which leaves one node behind.
         node.is_old &= kind != "stop" or node is world.voters[-1]
         world.need("a node starts on any disk", await node.start(), node, kind)
-    await until(lambda: all(not it.unanswered_since for it in nodes), 5)
+    await within(lambda: all(not it.unanswered_since for it in nodes), 5)
 
 
 async def cause(world, kind, nodes, rng, table):

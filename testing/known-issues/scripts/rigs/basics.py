@@ -21,7 +21,8 @@ def opt(name, default):
     return default
 
 
-async def until(holds, seconds):
+async def within(holds, seconds):
+    """What `holds` gives once that is true, or at the deadline. The caller judges the outcome."""
     deadline = now() + seconds
     while True:
         value = holds()
@@ -30,6 +31,13 @@ async def until(holds, seconds):
         if value or now() > deadline:
             return value
         await sleep(0.05)
+
+
+async def until(holds, seconds):
+    """Waits for something that the script can't go on without."""
+    value = await within(holds, seconds)
+    assert value, f"it has not happened within {seconds} s"
+    return value
 
 
 def spans(slots):

@@ -11,11 +11,15 @@ import socket
 import subprocess
 import sys
 import tempfile
+import traceback
 from pathlib import Path
 
+from rigs import failures
 from rigs.api import fields, grpc, varint
-from rigs.basics import CHAIN, FIRST, SLOT_S, UNSHARE, now, opt, sleep, spans, until
+from rigs.basics import CHAIN, FIRST, SLOT_S, UNSHARE, now, opt, sleep, spans, until, within
 from rigs.blocks import Block, Key
+
+SHOWN_NODES = 6
 
 
 class Node:
@@ -64,7 +68,7 @@ class Node:
             ),
             now(),
         )
-        return await until(lambda: self.call("Status"), wait)
+        return await within(lambda: self.call("Status"), wait)
 
     async def stop(self, how=signal.SIGKILL):
         process, self.process = self.process, None
@@ -75,7 +79,7 @@ class Node:
         process.send_signal(how)
         process.send_signal(signal.SIGCONT)
         self.paused = False
-        if not await until(lambda: process.poll() is not None, 30):
+        if not await within(lambda: process.poll() is not None, 30):
             self.net.crashes += [(self.name, "no exit 30 s after SIGTERM")] * (
                 how != signal.SIGKILL
             )
@@ -251,6 +255,14 @@ class Net:
     def say(self, *words):
         print(f"[{now() - self.t0:6.1f} s, slot {self.tip()}]", *words, flush=True)
 
+    def show_nodes(self):
+        for node in self.nodes[:SHOWN_NODES]:
+            failures.show_logs([node.folder / "log"])
+            if node.up:
+                status = ["timeout", "3", self.binary, "status", "--data-dir", node.data]
+                said = subprocess.run(status, capture_output=True, text=True).stdout
+                print(*(it for it in said.splitlines() if "FAIL" in it), sep="\n")
+
     def tip(self):
         return int((now() - self.genesis_ms / 1000) / SLOT_S)
 
@@ -274,7 +286,7 @@ class Net:
     async def start(self, nodes):
         await asyncio.gather(*(n.start() for n in nodes))
         for n in nodes:
-            assert await until(n.ready, 30), (
+            assert await within(n.ready, 30), (
                 f"{n} did not become ready: {(n.folder / 'log').read_text()[-400:]}"
             )
 
@@ -362,7 +374,7 @@ def main(case):
         folder = tempfile.mkdtemp()
         try:
             code = subprocess.run(
-                [*UNSHARE, sys.executable, "-B", *sys.argv], env=os.environ | {"KW_INSIDE": folder}
+                [*UNSHARE, sys.executable, "-Bu", *sys.argv], env=os.environ | {"KW_INSIDE": folder}
             ).returncode
         finally:
             if opt("keep", 0):
@@ -370,24 +382,31 @@ def main(case):
             else:
                 shutil.rmtree(folder, ignore_errors=True)
         sys.exit(code)
+    net, loop = Net(Path(os.environ["KW_INSIDE"])), asyncio.new_event_loop()
+    loop.set_task_factory(failures.watched_task)
+
+    def give_up(why):
+        for task in asyncio.all_tasks(loop):
+            print("waiting:", task.get_coro().__qualname__, *task.get_stack(limit=1))
+        net.show_nodes()
+        print(why, flush=True)
+        os._exit(2)
+
+    failures.watch(give_up)
     try:
         subprocess.run(["ip", "link", "set", "lo", "up", "mtu", "1500"], check=True)
-        code = int(
-            bool(
-                asyncio.new_event_loop().run_until_complete(
-                    case(Net(Path(os.environ["KW_INSIDE"])))
-                )
-            )
-        )
-        print("FAULT" if code else "ok")
-    except BaseException:
-        import traceback
-
+        is_faulty = bool(loop.run_until_complete(case(net)))
+    except BaseException as error:
         traceback.print_exc()
-        code = 2
+        give_up(repr(error))
+    exit_codes = [it.process.poll() for it in net.nodes if isinstance(it.process, subprocess.Popen)]
+    if unseen := failures.unseen_failures(exit_codes + [code for _, code in net.crashes]):
+        give_up(unseen[0])
+    if is_faulty:
+        failures.show_logs(it.folder / "log" for it in net.nodes[:SHOWN_NODES])
+    print("FAULT" if is_faulty else "ok", flush=True)
     # The end of the PID namespace ends every process that was started here.
-    sys.stdout.flush()
-    os._exit(code)
+    os._exit(is_faulty)
 
 
 class User(Consumer):

@@ -3,7 +3,7 @@
 import json
 import subprocess
 
-from rigs.basics import CHAIN, now, until
+from rigs.basics import CHAIN, now, within
 from rigs.cluster import own_chain
 from rigs.network import pcap
 
@@ -47,7 +47,7 @@ async def launch(node, patience=20):
     async def settled():
         return node.process.poll() is not None or await node.call("Status")
 
-    return bool(await until(settled, patience)) and node.process.poll() is None
+    return bool(await within(settled, patience)) and node.process.poll() is None
 
 
 async def replay(node, fragments, *more):

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from rigs.api import fields
-from rigs.basics import sleep, until
+from rigs.basics import sleep, within
 from rigs.commands import run
 from rigs.log_files import mark_of
 
@@ -72,7 +72,7 @@ class Drive:
         self.tell("mark", mark_of(one).hex())
         self.tell("arm")
         self.node.net.send(one.fragments, [self.node, *others])
-        assert await until(self.has_lost_power, 5), "the set was not written"
+        assert await within(self.has_lost_power, 5), "the set was not written"
         await self.restore_power()
 
     async def cut_power(self, percent, sectors, seed):

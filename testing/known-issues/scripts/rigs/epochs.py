@@ -6,7 +6,7 @@ import functools
 import json
 
 from rigs.api import epoch_request
-from rigs.basics import CHAIN, now, sleep, until
+from rigs.basics import CHAIN, now, sleep, within
 from rigs.blocks import Block, Key
 from rigs.cluster import Consumer
 from rigs.commands import said
@@ -118,7 +118,7 @@ class LateLeader(Chain):
         forged = Block(self.false, self.begins, net.head, sets=1, k=4)
         net.send(forged.sets[0].fragments, [node])
         await self.at(wanted.stop)
-        has_all = await until(lambda: set(wanted) <= set(consumer.blocks), 10)
+        has_all = await within(lambda: set(wanted) <= set(consumer.blocks), 10)
         took = consumer.blocks.get(self.begins, {}).get("id") == forged.id
         net.say(consumer.account(wanted), "; gave the wrong key's block:", took)
         net.say(*said(node, "an RPC")[-6:])

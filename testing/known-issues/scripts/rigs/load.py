@@ -19,13 +19,14 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from rigs import failures
 from rigs.basics import UNSHARE
 
 KW_C = pathlib.Path(__file__).with_name("sender.c").read_text()
 
 if not os.environ.get("KW_INSIDE"):  # Each run has its own loopback, mounts and processes.
     os.environ["KW_INSIDE"] = "1"
-    os.execvp("unshare", [*UNSHARE, sys.executable, "-B", *sys.argv])
+    os.execvp("unshare", [*UNSHARE, sys.executable, "-Bu", *sys.argv])
 
 subprocess.check_call(["ip", "link", "set", "lo", "up"])
 
@@ -553,6 +554,8 @@ class Net:
         return p
 
     def close(self):
+        if unseen := failures.unseen_failures(p.poll() for p in self.procs):
+            give_up(unseen[0])
         for p in self.procs:
             if p.poll() is None:
                 p.kill()
@@ -814,13 +817,22 @@ class Result:
         )
 
 
-def crashed(*e):
-    sys.__excepthook__(*e)
-    atexit._run_exitfuncs()
-    os._exit(3)
+def give_up(why):
+    failures.show_logs(pathlib.Path(HERE).glob(f"net-{os.getpid()}-*/n[0-5].log"))
+    print(why, flush=True)
+    # The end of the PID namespace ends the nodes.
+    for folder in pathlib.Path(HERE).glob(f"net-{os.getpid()}-*"):
+        shutil.rmtree(folder, ignore_errors=True)
+    os._exit(2)
+
+
+def crashed(kind, error, stack):
+    sys.__excepthook__(kind, error, stack)
+    give_up(repr(error))
 
 
 sys.excepthook = crashed
+failures.watch(give_up)
 
 
 def against_control(common, control, case):

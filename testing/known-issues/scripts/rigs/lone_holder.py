@@ -7,7 +7,7 @@ os.environ |= {"GRPC_ENABLE_FORK_SUPPORT": "0", "GRPC_VERBOSITY": "NONE"}
 import grpc
 
 from rigs.api import varint
-from rigs.basics import until
+from rigs.basics import within
 from rigs.blocks import Block
 from rigs.cluster import Consumer, Node
 
@@ -24,7 +24,7 @@ async def cluster(net, holder):
         peers=None, identity=None, primary=None, genesis_unix_ms=net.genesis_ms + 160_000
     )
     block, tail = Block(net.leader[slot], slot, None, sets=1, k=4), Consumer(node)
-    assert await node.submit(block.sets[0].fragments) and await until(lambda: tail.blocks, 10)
+    assert await node.submit(block.sets[0].fragments) and await within(lambda: tail.blocks, 10)
     await tail.stop()
     await node.stop(signal.SIGTERM)
     await net.start(net.nodes)

@@ -1,6 +1,6 @@
 """A `keelway follow` with so many blocks to list that its next request is long."""
 
-from rigs.basics import FIRST, until
+from rigs.basics import FIRST, until, within
 from rigs.blocks import Key, Version
 from rigs.cluster import Node, write_leaders
 from rigs.readers import Program
@@ -21,7 +21,7 @@ class LongList:
         for node in self.nodes:
             await node.start()
             await node.set_tip(FIRST)
-            assert await until(node.ready, 30)
+            await until(node.ready, 30)
 
     async def follow(self, flags):
         """Starts the follower, and returns it once it has printed all the blocks."""
@@ -29,7 +29,7 @@ class LongList:
         self.follower = follower = Program(self.net, "follow", self.net.binary, *words)
         for done in range(0, self.blocks, 100):
             await self.lead(self.nodes, min(100, self.blocks - done))
-        assert await until(lambda: len(follower.blocks()) == self.blocks, 60), follower.errors()
+        assert await within(lambda: len(follower.blocks()) == self.blocks, 60), follower.errors()
         return follower
 
     async def lead(self, nodes, count=1):

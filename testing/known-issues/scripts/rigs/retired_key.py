@@ -1,6 +1,6 @@
 """A spare whose data folder has a key that its primary has since retired."""
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, until, within
 from rigs.blocks import Key
 from rigs.cluster import Consumer, Node
 from rigs.commands import gets_role, said, why_not_ready
@@ -23,13 +23,13 @@ async def start_after_rotation(net, epoch, admits_only_old_key=False):
     if not CONTROL:
         assert await spare.set_identity(old) and await gets_role(primary, "spare", 10)
     await spare.stop()
-    assert await until(lambda: primary.set_identity(old), 10)
+    await until(lambda: primary.set_identity(old), 10)
     if admits_only_old_key:
         await primary.stop()
         primary.flags["spares"] = old.text
         await net.start([primary])
     await chain.at(126 * 40)
-    assert await until(lambda: primary.set_identity(new), 10)
+    await until(lambda: primary.set_identity(new), 10)
     await chain.at(epoch * 40 + 5)
     assert await gets_role(primary, "member", 10) and await primary.ready()
     spare.flags["primary"] = new.text
@@ -39,7 +39,7 @@ async def start_after_rotation(net, epoch, admits_only_old_key=False):
 
 async def lacks_blocks(net, spare, seconds):
     consumer = Consumer(spare, "--from-slot", net.tip())
-    has_blocks = await until(lambda: len(consumer.blocks) > 10, seconds)
+    has_blocks = await within(lambda: len(consumer.blocks) > 10, seconds)
     net.say(len(consumer.blocks), "blocks;", await spare.role(), await why_not_ready(spare))
     net.say(*said(spare, "took over"))
     return not has_blocks

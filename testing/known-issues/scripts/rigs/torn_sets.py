@@ -3,7 +3,7 @@
 import os
 import random
 
-from rigs.basics import CONTROL, sleep, until
+from rigs.basics import CONTROL, sleep, within
 from rigs.chains import send_next
 from rigs.commands import verify
 from rigs.log_files import mark_of, segments
@@ -34,7 +34,7 @@ async def tear(node, one, others=(), always=False):
                 return path, at
 
     node.net.send(one.fragments, [node, *others])
-    path, at = await until(place, 5)
+    path, at = await within(place, 5)
     await sleep(0.03)
     await node.stop()
     if CONTROL and not always:

@@ -48,7 +48,7 @@ async def advance(net, nodes):
 async def grow(net, nodes, tail, count, **shape):
     for _ in range(count):
         send(net, net.block(await advance(net, nodes), **shape or TINY), nodes)
-        assert await until(lambda: net.slot in tail.blocks, 10)
+        await until(lambda: net.slot in tail.blocks, 10)
         await sleep(0.35)
 
 
@@ -67,7 +67,7 @@ async def rich(net):
         await peer.stop(signal.SIGTERM)
         peer.host = net.new_address()
         await net.start([peer])
-    assert await until(lambda: has_role(peer, "member"), 20)
+    await until(lambda: has_role(peer, "member"), 20)
     await sleep(2)
     assert await node.set_identity(primary.key) not in (None, False)
     await primary.stop()
@@ -78,7 +78,7 @@ async def rich(net):
     stranger = Block(net.leader[contested], await advance(net, nodes), net.head, **TINY)
     await peer.stop(signal.SIGTERM)
     send(net, stranger, [node])
-    assert await until(lambda: contested in plain.blocks and contested in fill.blocks, 10)
+    await until(lambda: contested in plain.blocks and contested in fill.blocks, 10)
     await node.stop()
     # Under the corrected schedule, earlier cursors no longer give the stranger's block.
     since = {tail: tail.events.index(tail.blocks[contested]) for tail in (plain, fill)}
@@ -99,8 +99,8 @@ async def rich(net):
         net.send(version.sets[0].fragments, nodes)
         await sleep(0.3)
     await grow(net, nodes, plain, WINDOW + 4)
-    assert await until(lambda: missed.slot in plain.gaps(), 20)
-    assert await until(lambda: expired.slot in plain.abandoned(), 20)
+    await until(lambda: missed.slot in plain.gaps(), 20)
+    await until(lambda: expired.slot in plain.abandoned(), 20)
 
     # A peer with an empty disk and a wider window takes the two blocks, and they come late.
     await peer.stop()
@@ -110,7 +110,7 @@ async def rich(net):
     for block in missed, expired:
         send(net, block, [peer])
     for tail in plain, fill:
-        assert await until(lambda: {missed.slot, expired.slot} <= set(tail.blocks), 90)
+        await until(lambda: {missed.slot, expired.slot} <= set(tail.blocks), 90)
     await grow(net, nodes, plain, 2 + opt("more", 0))
 
     oldest, first_segment = Consumer(node, name="oldest"), segments(node)[0]
@@ -193,7 +193,7 @@ async def forged(net):
     await net.start([node])
     # The chain stands still, so the missed slots end in a gap while polls still cover them.
     await grow(net, nodes, plain, 1)
-    assert await until(lambda: set(range(FIRST + 1, epoch)) <= set(plain.blocks), 40)
+    await until(lambda: set(range(FIRST + 1, epoch)) <= set(plain.blocks), 40)
     await grow(net, nodes, plain, 2 * WINDOW)
     files = await leave_block_open(net, node, plain)
     last_late = [it for it in plain.events if it["event"] == "late"][-1]
@@ -234,13 +234,13 @@ async def joined(net):
         await it.start()
         assert await it.call("SetEpoch", epoch_led_by_last([node.key, peer.key], 2 * FIRST))
     for it in nodes:
-        assert await until(it.ready, 30)
+        await until(it.ready, 30)
     plain = Consumer(node)
     await grow(net, nodes, plain, WINDOW + 2)
     block = net.block(await advance(net, nodes), sets=2, k=16)
     await peer.stop()
     net.send(block.sets[0].fragments, [node])
-    assert await until(lambda: plain.events[-1].get("slot") == block.slot, 10)
+    await until(lambda: plain.events[-1].get("slot") == block.slot, 10)
     await node.stop()
     await plain.stop()
     segment = segments_in_use(node)[-1]
@@ -263,7 +263,7 @@ async def joined(net):
 async def leave_block_open(net, node, tail):
     block = net.block(await advance(net, [node]), sets=2, k=2)
     net.send(flat(block)[:5], [node])
-    assert await until(lambda: any(it.get("slot") == block.slot for it in tail.events), 10)
+    await until(lambda: any(it.get("slot") == block.slot for it in tail.events), 10)
     await sleep(1)
     await node.stop(signal.SIGTERM)
     await sleep(1)

@@ -10,7 +10,7 @@ completes, the node stays within its memory, and `log verify` passes.
 import signal
 from pathlib import Path
 
-from rigs.basics import FIRST, now, opt, until
+from rigs.basics import FIRST, now, opt, until, within
 from rigs.big_blocks import Big, put
 from rigs.blocks import Key
 from rigs.builds import LAST_RELEASE, release
@@ -41,23 +41,23 @@ async def case(net):
         block = Big(net.leader[slot], slot, block, FRAGMENTS_PER_BLOCK // K, k=K)
         assert await put(node, block, 30)
         block.forget()
-        assert await until(lambda: slot - 2 < FIRST or slot - 2 in first.blocks, 30)
+        await until(lambda: slot - 2 < FIRST or slot - 2 in first.blocks, 30)
     last = Big(net.leader[slot + 1], slot + 1, block, 2)
     await node.submit(last.sets[0].fragments)
-    assert await until(lambda: slot in first.blocks, 30)
-    assert await until(lambda: any(it.get("slot") == last.slot for it in first.events[-9999:]), 30)
+    await until(lambda: slot in first.blocks, 30)
+    await until(lambda: any(it.get("slot") == last.slot for it in first.events[-9999:]), 30)
     await first.stop()
     await node.stop(signal.SIGKILL if opt("crash", 0) else signal.SIGTERM)
 
     net.binary, began, faults = new_binary, now(), []
     await node.start()
-    assert await until(node.ready, 60)
+    await until(node.ready, 60)
     net.say(f"{len(first.events)} events; ready after {now() - began:.1f} s")
     await node.submit(last.sets[1].fragments)
     for share in (0.4, 0.7, 0.99, 1):
         count = int(share * len(first.events))
         user = Consumer(node, "--cursor", first.events[count - 1]["cursor"])
-        is_done = await until(lambda: last.slot in user.blocks, 120)
+        is_done = await within(lambda: last.slot in user.blocks, 120)
         await user.stop()
         wanted = meaning(first.events[count:])
         faults += [f"from {share}"] * (not is_done or meaning(user.events)[: len(wanted)] != wanted)

@@ -26,7 +26,7 @@ import signal
 from recording import chain, faults, requests
 from recording.streams import Follower, Subscriber, read_entries
 from recording.world import HOST_TOKEN, READ_TOKEN, URL_SECRET, World
-from rigs.basics import CHAIN, CONTROL, now, opt, sleep, spans, until
+from rigs.basics import CHAIN, CONTROL, now, opt, sleep, spans, until, within
 from rigs.builds import LAST_RELEASE, release
 from rigs.cluster import main
 from rigs.commands import run, verify
@@ -88,7 +88,7 @@ async def settle(world, users):
         return not any(lacking(world, it) or silent_holes(world, it) for it in served)
 
     before = world.counts[BEHIND]
-    if not await until(is_settled, SETTLING) and world.counts[BEHIND] > before + SETTLING / 2:
+    if not await within(is_settled, SETTLING) and world.counts[BEHIND] > before + SETTLING / 2:
         world.say("The checker lacked CPU, so it may not have read all that it was sent.")
     for user in served:
         slots = sorted(lacking(world, user))
@@ -98,7 +98,7 @@ async def settle(world, users):
         holders = [it for it in world.nodes if any(s in slots[-1:] for s, _ in it.disk.logged_at)]
         world.need(promise, not slots, user.name, spans(slots), holders, latest, stories)
     for node in world.nodes:
-        holds = await until(node.ready, 10)
+        holds = await within(node.ready, 10)
         world.need("each node is ready in the end", holds, node, (await node.status()).get(3))
     for node in world.voters:
         roles = [await it.role() for it in (world.pair if node in world.pair else [node])]

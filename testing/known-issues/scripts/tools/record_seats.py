@@ -19,7 +19,7 @@ import random
 import signal
 import types
 
-from rigs.basics import CONTROL, now, opt, sleep, spans, until
+from rigs.basics import CONTROL, now, opt, sleep, spans, within
 from rigs.blocks import Block, Key, flat
 from rigs.cluster import main, write_leaders
 from rigs.commands import report, verify
@@ -62,7 +62,7 @@ class Roamer(Recorder):
         self.nodes = [node]
         self.words = ("tail", "--cursor", self.cursor) if self.cursor else self.words
         self.process, self.task = None, asyncio.ensure_future(self.read())
-        await until(lambda: self.process, 10)
+        await within(lambda: self.process, 10)
 
 
 def sign(net, slot, parent, rng, **shape):
@@ -103,7 +103,7 @@ async def come_back(net, node, kind, users):
     await node.start()
     if kind == "wipe":
         net.window_at_wipe[node] = net.tip() - 60_000 // MS * SEATS
-    need("a returning node gets ready", is_ready := await until(node.ready, 60), node, kind)
+    need("a returning node gets ready", is_ready := await within(node.ready, 60), node, kind)
     if not is_ready:
         return
     net.say(node, f"is ready after {now() - began:.1f} s")
@@ -202,7 +202,7 @@ async def case(net):
         return [it.slot for it in kept if not user.has(it) and it.slot not in told]
 
     began = now()
-    await until(lambda: sleep(1, not any(map(lacking, users + readers))), SETTLING)
+    await within(lambda: sleep(1, not any(map(lacking, users + readers))), SETTLING)
     net.say(f"{len(kept)} honest blocks are kept, and clients took {now() - began:.0f} s more")
     counts = collections.Counter()
     for node in nodes:
@@ -217,7 +217,7 @@ async def case(net):
         need(promise, not user.faults, user.name, user.faults[:2], times=len(user.events))
         counts.update({f"{call}: {kind}": n for kind, n in user.counts.items()})
     for node in nodes:
-        need("each node is ready in the end", await until(node.ready, 10), node)
+        need("each node is ready in the end", await within(node.ready, 10), node)
     for node in nodes:
         await node.stop(signal.SIGTERM)
         need("each log verifies", not verify(node).returncode, node)

@@ -14,7 +14,7 @@ import collections
 import random
 import signal
 
-from rigs.basics import now, opt, sleep, until
+from rigs.basics import now, opt, sleep, within
 from rigs.blocks import Key, flat
 from rigs.cluster import Node, light, main
 from rigs.commands import gets_role, served, why_not_ready
@@ -55,13 +55,13 @@ class Member:
         else:
             if not self.other.up:
                 await self.other.start()
-            if not await until(self.other.ready, 20):
+            if not await within(self.other.ready, 20):
                 return net.say("no takeover:", self.other, await why_not_ready(self.other))
             if how == "failover":
                 await self.node.stop()
             need("a ready spare takes over", await self.other.set_identity(self.key), self.other)
             self.node, self.other = self.other, self.node
-        holds = await until(self.node.ready, 40) and await gets_role(self.node, "member", 10)
+        holds = await within(self.node.ready, 40) and await gets_role(self.node, "member", 10)
         need("the new node becomes the member", holds, self, await why_not_ready(self.node))
 
 
@@ -72,7 +72,7 @@ async def lead(net, member, count):
         if net.leader[slot] is member.key:
             assert await member.node.submit(flat(net.block(slot, sets=1, k=4)), 20)
             slots.append(slot)
-    await until(lambda: has_logged(member.node, slots), 10)
+    await within(lambda: has_logged(member.node, slots), 10)
     return slots
 
 
@@ -82,7 +82,7 @@ async def has_logged(node, slots):
 
 async def check_start(net, node, slots, way):
     began = now()
-    holds = await until(node.ready, 45)
+    holds = await within(node.ready, 45)
     if need("a starter gets ready", holds, node, way, await why_not_ready(node), net.tip()):
         net.say(node, f"is ready after {now() - began:.1f} s")
         got, why = await served(node, slots)
@@ -133,7 +133,7 @@ async def one_round(net, members, rng):
         async def has_one_member(it=member):
             return await it.node.role() == "member" != await it.other.role()
 
-        need("only the last takeover is the member", await until(has_one_member, 20), member)
+        need("only the last takeover is the member", await within(has_one_member, 20), member)
 
 
 async def case(net):

@@ -95,7 +95,7 @@ mod tests {
         let standing = |rpc| epoch.votes.as_ref().unwrap().standing(&named, rpc);
         assert_eq!(["a", "b"].map(standing), [Standing::InForce, Standing::Outranked]);
 
-        let next = epochs.plan(Source::Host, led_by(3), 0, &SlotTiming::default());
+        let next = epochs.plan(Source::Host, led_by(3), Default::default(), &SlotTiming::default());
         next.unwrap().unwrap().store(&disk).unwrap();
         assert!(disk.size_of("0.rpc.trial").is_err() && disk.size_of("0.rpc").is_ok());
     }

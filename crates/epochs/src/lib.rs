@@ -9,11 +9,13 @@
 
 mod epoch;
 mod file;
+mod room;
 mod store;
 mod votes;
 
 pub use epoch::{Epoch, Source, has_exact_stakes, leaders_of};
-pub use store::{Addition, Epochs, MOST_EPOCHS};
+pub use room::{MOST_EPOCHS, Room};
+pub use store::{Addition, Epochs, Refused};
 pub use votes::{Standing, Votes, digest};
 
 /// The epochs' folder within a data folder.

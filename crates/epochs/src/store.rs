@@ -1,6 +1,6 @@
 //! All stored epochs, and the rules by which one is added and old ones go.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -8,16 +8,12 @@ use std::path::Path;
 use keelway_fragment::Schedule;
 use keelway_log::{Disk, LogError, RealDisk};
 use keelway_proto::SetEpochRequest;
-use keelway_types::{Parameter, SlotTiming, Steps, Window};
+use keelway_types::{Parameter, SlotTiming, Steps};
 
 use crate::file::{self, Content};
+use crate::room::{self, Room};
 use crate::{EPOCH_FOLDER, Epoch, Source, Votes};
 
-/// How many epochs are kept, if they are small.
-pub const MOST_EPOCHS: usize = 256;
-/// The leaders of about 30 of Solana's epochs.
-const MOST_MEMORY_BYTES: usize = 8 << 20;
-const MOST_DISK_BYTES: usize = 32 << 20;
 /// Follows a number, which is higher for each epoch that is revoked.
 const REVOKED: &str = ".revoked";
 
@@ -33,6 +29,17 @@ pub struct Epochs {
     faults: BTreeMap<String, String>,
     /// Those of other chains, and 0.7.0's `.trial` copies. They go when the next epoch is stored.
     obsolete_files: Vec<String>,
+}
+
+/// Why an epoch is not added.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refused {
+    /// It is malformed, or contradicts one that is stored.
+    #[error("{0}")]
+    Invalid(String),
+    /// It may be given again later.
+    #[error("there is no room for it until the tip has left older epochs behind")]
+    NoRoom,
 }
 
 /// An epoch that may be added.
@@ -139,7 +146,9 @@ impl Epochs {
                 let leaders = run.iter().filter_map(|&slot| Some(epoch.leaders.leader(slot)?.0));
                 let rest = SetEpochRequest::new(run[0], leaders, []);
                 // What finds no room is left for its upstream to give again.
-                if let Ok(Some(rest)) = self.plan(Source::Upstream, rest, 0, &SlotTiming::default())
+                let room = Room { needed_from: 0, has_reserve: true };
+                if let Ok(Some(rest)) =
+                    self.plan(Source::Upstream, rest, room, &SlotTiming::default())
                     && rest.store(disk).is_ok()
                 {
                     self = rest.after;
@@ -152,21 +161,6 @@ impl Epochs {
     /// The epoch of `source` that begins at `first_slot`.
     pub fn given_by(&self, source: Source, first_slot: u64) -> Option<&Epoch> {
         self.iter().find(|it| (it.source, *it.slots.start()) == (source, first_slot))
-    }
-
-    /// The first slot whose epoch must stay if one that begins at `first_slot` needs room. `window` is
-    /// `None` without a tip.
-    ///
-    /// A root or a silent host can hold the window's tail for ever, and a node without the coming epoch takes
-    /// no block at all. So only the regular window counts against that epoch, or against the one after it,
-    /// which a host may give before it moves the tip.
-    pub fn needed_from(&self, first_slot: u64, window: Option<Window>) -> u64 {
-        let Some(window) = window else { return first_slot };
-        let starts = self.iter().map(|epoch| *epoch.slots.start());
-        let between = BTreeSet::from_iter(starts.filter(|&it| window.tip < it && it < first_slot));
-        let is_due = first_slot >= window.held_below && between.len() <= 1;
-        let is_current = self.at(window.tip).is_none() && first_slot <= window.tip;
-        if is_due || is_current { window.held_below } else { window.sought_from() }
     }
 
     /// Names each file that was left out, with the cause.
@@ -234,16 +228,16 @@ impl Epochs {
     }
 
     /// Checks a new epoch, and gives `None` if it is stored already. To make room, it picks the
-    /// oldest epochs that end before the slot `needed_from`. An upstream's epoch replaces those that
+    /// oldest epochs that the `room` allows. An upstream's epoch replaces those that
     /// upstreams gave for its slots, since their bounds move as the upstream's schedule grows.
     pub fn plan(
         &self,
         source: Source,
         request: SetEpochRequest,
-        needed_from: u64,
+        room: Room,
         settings: &SlotTiming,
-    ) -> Result<Option<Addition>, String> {
-        self.plan_beside(self, source, request, None, needed_from, settings)
+    ) -> Result<Option<Addition>, Refused> {
+        self.plan_beside(self, source, request, None, room, settings)
     }
 
     /// As [`Self::plan`], but it takes the file of the epoch that `source` gave for the same first slot.
@@ -252,11 +246,11 @@ impl Epochs {
         source: Source,
         request: SetEpochRequest,
         votes: Option<Votes>,
-        needed_from: u64,
+        room: Room,
         settings: &SlotTiming,
-    ) -> Result<Option<Addition>, String> {
+    ) -> Result<Option<Addition>, Refused> {
         let others = self.without(source, request.first_slot);
-        self.plan_beside(&others, source, request, votes, needed_from, settings)
+        self.plan_beside(&others, source, request, votes, room, settings)
     }
 
     /// The new epoch must not contradict the `others`.
@@ -266,9 +260,9 @@ impl Epochs {
         source: Source,
         request: SetEpochRequest,
         votes: Option<Votes>,
-        needed_from: u64,
+        room: Room,
         settings: &SlotTiming,
-    ) -> Result<Option<Addition>, String> {
+    ) -> Result<Option<Addition>, Refused> {
         let mut content = Content {
             chain_version: self.chain_version.into(),
             rpc_genesis: if let Source::Rpc { genesis } = source {
@@ -281,8 +275,8 @@ impl Epochs {
             votes,
             ..Content::default()
         };
-        let mut new = Epoch::check(&content)?;
-        if source != Source::Upstream && others.has_already(&new)? {
+        let mut new = Epoch::check(&content).map_err(Refused::Invalid)?;
+        if source != Source::Upstream && others.has_already(&new).map_err(Refused::Invalid)? {
             return Ok(None);
         }
         let (mut after, name) = (self.clone(), new.file_name());
@@ -295,7 +289,7 @@ impl Epochs {
         };
         let mut deleted = Vec::from_iter(after.epochs.extract_if(.., |it| is_replaced(it)));
         after.revoked.retain(|_, it| !is_replaced(it));
-        deleted.extend(after.make_room(&new, needed_from)?);
+        deleted.extend(after.make_room(&new, room)?);
         deleted.iter().for_each(|epoch| _ = after.faults.remove(&epoch.file_name()));
 
         // A host may state the same length in every epoch. Only real changes are handed on.
@@ -345,29 +339,28 @@ impl Epochs {
     }
 
     /// Takes out epochs until `new` fits, and returns those that were in force.
-    fn make_room(&mut self, new: &Epoch, needed_from: u64) -> Result<Vec<Epoch>, String> {
+    fn make_room(&mut self, new: &Epoch, room: Room) -> Result<Vec<Epoch>, Refused> {
+        let needed_from = room.needed_from.min(*new.slots.start());
         let mut deleted = Vec::new();
-        while !self.has_room_for(new) {
+        while !self.fit_with(new, 1) {
             let ends = self.iter().map(|epoch| *epoch.slots.end()).zip(0..);
-            let oldest = ends.min().filter(|(end, _)| *end < needed_from.min(*new.slots.start()));
+            let oldest = ends.min().filter(|(end, _)| *end < needed_from);
             let revoked = self.revoked.iter().map(|(&number, it)| (*it.slots.end(), number)).min();
             if let Some((_, number)) = revoked.filter(|it| oldest.is_none_or(|own| it.0 <= own.0)) {
                 self.revoked.remove(&number);
-                continue;
+            } else if let Some((_, place)) = oldest {
+                deleted.push(self.epochs.remove(place));
+            } else if room.has_reserve && self.fit_with(new, 2) {
+                break;
+            } else {
+                return Err(Refused::NoRoom);
             }
-            let (_, place) = oldest
-                .ok_or("the node keeps no more epochs until the oldest has left its window")?;
-            deleted.push(self.epochs.remove(place));
         }
         Ok(deleted)
     }
 
-    fn has_room_for(&self, new: &Epoch) -> bool {
-        let all = || self.iter().chain(self.revoked.values()).chain([new]);
-        let sum = |size: fn(&Epoch) -> usize| all().map(size).sum::<usize>();
-        all().count() <= MOST_EPOCHS
-            && sum(|epoch| epoch.leaders.bytes()) <= MOST_MEMORY_BYTES
-            && sum(|epoch| epoch.file_bytes) <= MOST_DISK_BYTES
+    fn fit_with(&self, new: &Epoch, times: usize) -> bool {
+        room::fit(self.iter().chain(self.revoked.values()).chain([new]), times)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The store of epochs, on a simulated disk.
 
-use keelway_epochs::{Epochs, MOST_EPOCHS, Source};
+use keelway_epochs::{Epochs, MOST_EPOCHS, Room, Source};
 use keelway_fragment::PublicKey;
 use keelway_log::{Disk, SimDisk};
 use keelway_proto::SetEpochRequest;
@@ -14,9 +14,13 @@ fn epoch(number: u64, leader: u8) -> SetEpochRequest {
     SetEpochRequest::new(number * 32, [[leader; 32]; 32], [([leader; 32], 10), ([9; 32], 5)])
 }
 
+fn from(needed_from: u64) -> Room {
+    Room { needed_from, has_reserve: false }
+}
+
 fn add(epochs: &mut Epochs, disk: &SimDisk, source: Source, epoch: SetEpochRequest) {
     let tip = epoch.first_slot;
-    let addition = epochs.plan(source, epoch, tip, &SlotTiming::default()).unwrap().unwrap();
+    let addition = epochs.plan(source, epoch, from(tip), &SlotTiming::default()).unwrap().unwrap();
     addition.store(disk).unwrap();
     *epochs = addition.after;
 }
@@ -40,9 +44,10 @@ fn bad_and_contradicting_epochs_are_refused_with_their_cause() {
     let plan = |change: fn(&mut SetEpochRequest)| {
         let mut epoch = epoch(1, 1);
         change(&mut epoch);
-        epochs.plan(Source::Host, epoch, 0, &SlotTiming::default()).map(|it| it.is_some())
+        epochs.plan(Source::Host, epoch, from(0), &SlotTiming::default()).map(|it| it.is_some())
     };
-    let refuses = |cause, change| assert!(plan(change).unwrap_err().contains(cause), "{cause}");
+    let refuses =
+        |cause, change| assert!(plan(change).unwrap_err().to_string().contains(cause), "{cause}");
     refuses("slots, not 0", |it| it.leaders.clear());
     refuses("slots don't fit", |it| it.first_slot = u64::MAX - 3);
     refuses("past the end", |it| it.leaders[7] = 2);
@@ -70,7 +75,7 @@ fn a_power_loss_at_any_step_leaves_a_whole_epoch_or_none() {
     for seed in 0..200 {
         let (mut epochs, disk) = empty(seed);
         add(&mut epochs, &disk, Source::Host, epoch(0, 1));
-        let addition = epochs.plan(Source::Host, epoch(1, 2), 0, &SlotTiming::default());
+        let addition = epochs.plan(Source::Host, epoch(1, 2), from(0), &SlotTiming::default());
         let addition = addition.unwrap().unwrap();
         disk.crash_after(seed % 10);
         let is_confirmed = addition.store(&disk).is_ok();
@@ -124,7 +129,8 @@ fn only_past_epochs_make_room_and_their_slot_lengths_stay() {
     assert_eq!(Ok(epochs.timing(&settings)), timing(&["200@32", "300@64"]));
     assert_eq!(Ok(epochs.timing(&timing(&["250@64"]).unwrap())), timing(&["200@32", "250@64"]));
 
-    let fits = |number, tail| epochs.plan(Source::Host, epoch(number, 1), tail, &settings).is_ok();
+    let fits =
+        |number, tail| epochs.plan(Source::Host, epoch(number, 1), from(tail), &settings).is_ok();
     let outcomes = [fits(end, oldest + 31), fits(end, oldest + 32), fits(0, u64::MAX)];
     assert_eq!(outcomes, [false, true, false]);
 }
@@ -171,7 +177,7 @@ fn exact_stakes_replace_counts_of_slots_but_not_the_other_way() {
     let counts = SetEpochRequest::new(32, [[1; 32]; 32], [([1; 32], 32)]);
     add(&mut epochs, &disk, RPC, counts.clone());
     add(&mut epochs, &disk, RPC, epoch(1, 1));
-    assert!(epochs.plan(RPC, counts, 0, &SlotTiming::default()).unwrap().is_none());
+    assert!(epochs.plan(RPC, counts, from(0), &SlotTiming::default()).unwrap().is_none());
 }
 
 #[test]

@@ -33,7 +33,7 @@ impl Node {
         let replaces = votes.cast(&self.named, rpc, leader.into());
         let key = [self.leader().filter(|_| !replaces).unwrap_or(leader); 32];
         let (request, timing) = (SetEpochRequest::new(0, [key], []), SlotTiming::default());
-        let planned = self.epochs.plan_anew(RPC, request, Some(votes), 0, &timing);
+        let planned = self.epochs.plan_anew(RPC, request, Some(votes), Default::default(), &timing);
         let addition = planned.unwrap().unwrap();
         addition.store(&self.disk).unwrap();
         self.epochs = addition.after;

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use keelway_client::proto::{MOST_VALIDATORS, SetEpochRequest, Validator};
+use keelway_client::proto::{MOST_EPOCH_SLOTS, MOST_VALIDATORS, SetEpochRequest, Validator};
 use keelway_client::{Client, Error, NodeStatus, Refusal};
 
 use crate::rig::{Rig, key};
@@ -149,4 +149,52 @@ async fn a_full_store_has_room_for_the_coming_epoch_without_a_tip_and_with_an_ol
     assert!(rig.client.set_epoch(small_epoch(259)).await.is_err());
     rig.client.set_tip(Some(257_000)).await.unwrap();
     rig.deliver(&key(1), 257_000).await;
+}
+
+/// As long as an epoch may be, with another of 2,500 leaders in each slot.
+fn longest_epoch(number: u64) -> SetEpochRequest {
+    let identity = |index: u64| index.to_le_bytes().repeat(4).into();
+    SetEpochRequest {
+        first_slot: number * MOST_EPOCH_SLOTS as u64,
+        validators: (0..2500).map(|it| Validator { identity: identity(it), stake: 1 }).collect(),
+        leaders: (0..MOST_EPOCH_SLOTS as u32).map(|slot| slot % 2500).collect(),
+        ..SetEpochRequest::default()
+    }
+}
+
+/// Gives an epoch again while the disk is slow. Returns the first slot that the node has a leader for.
+async fn give(rig: &Rig, epoch: SetEpochRequest) -> Result<u64, Error> {
+    loop {
+        match rig.client.set_epoch(epoch.clone()).await {
+            Err(Error::Refused(Refusal::NotStored(why))) if why.contains("slow") => {}
+            outcome => return outcome.map(|schedule| schedule.first_slot),
+        }
+    }
+}
+
+/// Bug 12106.
+#[tokio::test]
+async fn the_previous_the_current_and_the_next_epoch_fit_however_long_they_are() {
+    let (rig, slots) = (Rig::start(&FLAGS), MOST_EPOCH_SLOTS as u64);
+    rig.until(lacks_only_a_tip).await;
+    for number in 1..=3 {
+        assert_eq!(give(&rig, longest_epoch(number)).await.unwrap(), slots);
+    }
+    // The window still reaches into the epoch that has just ended.
+    rig.client.set_tip(Some(3 * slots)).await.unwrap();
+    assert_eq!(give(&rig, longest_epoch(4)).await.unwrap(), 2 * slots);
+}
+
+/// Bug 12106.
+#[tokio::test]
+async fn no_epoch_goes_before_there_is_a_tip_and_one_that_finds_no_room_can_be_given_again() {
+    let rig = Rig::start(&FLAGS);
+    rig.until(lacks_only_a_tip).await;
+    for number in 1..=512 {
+        assert_eq!(give(&rig, small_epoch(number)).await.unwrap(), 1000);
+    }
+    let refusal = give(&rig, small_epoch(513)).await.unwrap_err();
+    assert!(matches!(refusal, Error::Refused(Refusal::NotStored(_))), "{refusal}");
+    rig.client.set_tip(Some(300_500)).await.unwrap();
+    assert_eq!(give(&rig, small_epoch(513)).await.unwrap(), 258_000);
 }

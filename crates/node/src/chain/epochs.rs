@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelway_api::Refusal;
 use keelway_api::proto::{ScheduleStatus, SetEpochRequest};
-use keelway_epochs::{Addition, EPOCH_FOLDER, Epoch, Epochs, Source, Votes};
+use keelway_epochs::{Addition, EPOCH_FOLDER, Epoch, Epochs, Refused, Room, Source, Votes};
 use keelway_fragment::Schedule;
 use keelway_log::{LogError, RealDisk, WriteError};
 use keelway_pool::Queue;
@@ -33,8 +33,12 @@ pub struct Heard {
     pub takes_reply: bool,
 }
 
-fn invalid(first_slot: u64, why: &str) -> Refusal {
-    Refusal::Invalid(format!("the epoch at slot {first_slot}: {why}"))
+fn refusal(first_slot: u64, why: &Refused) -> Refusal {
+    let text = format!("the epoch at slot {first_slot}: {why}");
+    match why {
+        Refused::Invalid(_) => Refusal::Invalid(text),
+        Refused::NoRoom => Refusal::NotStored(text),
+    }
 }
 
 impl Core {
@@ -85,7 +89,7 @@ impl NodeHandle {
     /// Gives the node an epoch's leaders and stakes, and blocks until they are durable and in force.
     ///
     /// An epoch that is bad or contradicts an earlier call changes nothing. The same one again
-    /// only mends its file. Schedule files win over it, and it wins over the RPC. On a full disk it fails with
+    /// only mends its file. Schedule files win over it, and it wins over the RPC. On a full disk, or with no room for more epochs, it fails with
     /// [`Refusal::NotStored`], and must be given again.
     pub fn set_epoch(&self, epoch: SetEpochRequest) -> Result<ScheduleStatus, Refusal> {
         self.add_epoch(Source::Host, epoch)
@@ -121,7 +125,8 @@ impl NodeHandle {
             let is_it = |it: &&Epoch| it.source != Source::Host && *it.slots.start() == first_slot;
             let stored = epochs.iter().find(is_it);
             if stored.is_some_and(|it| it.leaders.len() != reply.leaders.len()) {
-                return Err(invalid(first_slot, "the stored epoch has other bounds"));
+                let why = Refused::Invalid("the stored epoch has other bounds".into());
+                return Err(refusal(first_slot, &why));
             }
             if stored.and_then(|it| it.votes.as_ref()) != heard.before.as_ref() {
                 return Ok(false);
@@ -130,10 +135,9 @@ impl NodeHandle {
                 let read = node.in_epoch_folder(&mut folder, |disk| stored.verify(disk));
                 read.unwrap_or_else(|_| stored.with_counts_for_stakes())
             });
-            let needed_from = node.needed_from(&epochs, first_slot);
-            let planned =
-                epochs.plan_anew(source, epoch, Some(heard.votes), needed_from, &set_timing);
-            let planned = planned.map_err(|why| invalid(first_slot, &why))?;
+            let room = node.room_for(&epoch, &epochs);
+            let planned = epochs.plan_anew(source, epoch, Some(heard.votes), room, &set_timing);
+            let planned = planned.map_err(|why| refusal(first_slot, &why))?;
             planned.map_or(Ok(()), |it| node.store_epoch(&mut folder, source, first_slot, it))?;
             Ok(true)
         })
@@ -158,17 +162,15 @@ impl NodeHandle {
         let (core, first_slot) = (&self.core, epoch.first_slot);
         let mut folder = self.lock_epoch_folder()?;
         let (epochs, set_timing) = core.epochs_and_timing();
-        let needed_from = self.needed_from(&epochs, first_slot);
-        let refuse = |why: String| invalid(first_slot, &why);
-        let mut planned =
-            epochs.plan(source, epoch.clone(), needed_from, &set_timing).map_err(refuse)?;
+        let room = self.room_for(&epoch, &epochs);
+        let refuse = |why| refusal(first_slot, &why);
+        let mut planned = epochs.plan(source, epoch.clone(), room, &set_timing).map_err(refuse)?;
         // Ok means that a restart will find the epoch, so memory can't answer alone.
         if planned.is_none()
             && let Some(stored) = epochs.given_by(source, first_slot)
             && self.in_epoch_folder(&mut folder, |disk| stored.verify(disk)).is_err()
         {
-            planned =
-                epochs.plan_anew(source, epoch, None, needed_from, &set_timing).map_err(refuse)?;
+            planned = epochs.plan_anew(source, epoch, None, room, &set_timing).map_err(refuse)?;
         }
         planned.map_or(Ok(()), |it| self.store_epoch(&mut folder, source, first_slot, it))?;
         Ok(status::schedule(core))
@@ -179,9 +181,9 @@ impl NodeHandle {
         if self.core.is_stopping() { Err(Refusal::Stopping) } else { Ok(folder) }
     }
 
-    fn needed_from(&self, epochs: &Epochs, first_slot: u64) -> u64 {
+    fn room_for(&self, new: &SetEpochRequest, epochs: &Epochs) -> Room {
         let is_tip_known = self.core.tip.lock().is_tip_known();
-        epochs.needed_from(first_slot, is_tip_known.then(|| self.core.window()))
+        epochs.room_for(new, is_tip_known.then(|| self.core.window()))
     }
 
     fn store_epoch(

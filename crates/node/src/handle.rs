@@ -46,6 +46,15 @@ impl NodeHandle {
         self.core.feed.subscribe(start).await
     }
 
+    /// The API's `MayLead`, for the simulator of whole nodes, which has no gRPC.
+    #[doc(hidden)]
+    pub async fn may_lead(
+        &self,
+        request: proto::MayLeadRequest,
+    ) -> Result<proto::MayLeadReply, Refusal> {
+        ApiBackend(self.clone()).may_lead(request).await
+    }
+
     /// Gets one whole block by slot and id, from the log or from peers. No event comes of it.
     ///
     /// The block that it returns is the host's memory, outside the node's limit.

@@ -83,3 +83,26 @@ A whole run took 3,032 s from a cold start, of which the simulator's stage took 
 Both now share a stage. The simulator has idle priority, and the scripts of open bugs still take their turn alone, since some of them fill the cores.
 
 That run failed in the audit, and only the end of its log was kept, so the failure was hard to find. The end of the log now repeats each failed check's own lines about it.
+
+## A hang is short and says where it is
+
+CI refused a sound commit because one script of 587 waited for ever, and was ended after 900 s with no output. The script repeated a finished set until a socket overflowed, and the kernel's filter can take every repeat. It now sends packets that the filter passes.
+
+With that many scripts, one flake in 400 runs refuses three commits in four, so the rigs were mended as a whole.
+
+| Fault | Now |
+| --- | --- |
+| About 50 loops and reads had no deadline | The rig has one alarm, at three times the script's usual length plus two minutes. It prints the stacks, the waiting tasks, and the nodes' logs and findings. At a load of 170 on 23 cores, the slowest script used a third of its limit |
+| `until` returned quietly at its deadline, and 106 calls ignored that | `until` raises. `within` is the wait whose outcome the script judges. 17 of those calls were set-up, and now raise; the others are followed by the verdict |
+| An error in a background task or thread was lost, and so was a node's crash | Each fails the script |
+| A check of `.ci/run` could hang | Each has 30 minutes on 32 cores |
+
+Rejected: repeating a run that the machine had stalled. A retry would also hide a real race.
+
+Not done: a `Status` call that times out still reads as "not ready", and `Net.lead` forgets a block whose submission timed out. Scripts that pause or freeze a node rely on both.
+`tear` still races with the log's seal. It lost once at that load, and says so as a failure of the rig.
+
+### The timed scripts stay out
+
+The 67 scripts that judge a load by the clock need 2 to 16 cores each to themselves. By their stated lengths they fill the 16 reserved cores for at least 700 s, and the rest of a cold run takes about 2,400 s of the 3,000 that it may.
+And five of them failed in the last run on a quiet machine of this size, three of them again and again ([bug 10500](bugs/10500-three-timed-scripts-fail-at-times.md)). They would refuse every commit until the node has CPU to spare in those cases.

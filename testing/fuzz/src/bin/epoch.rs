@@ -24,8 +24,14 @@ fn answer(body: &[u8]) -> Response {
 
 fn store(epoch: SetEpochRequest) {
     let disk = SimDisk::new(0);
-    let plan =
-        || Epochs::load(&disk, 7).plan(Source::Host, epoch.clone(), Default::default(), &SlotTiming::default());
+    let plan = || {
+        Epochs::load(&disk, 7).plan(
+            Source::Host,
+            epoch.clone(),
+            Default::default(),
+            &SlotTiming::default(),
+        )
+    };
     if let Ok(addition) = plan() {
         addition.unwrap().store(&disk).unwrap();
         assert_eq!(

@@ -186,14 +186,9 @@ impl Worker {
         if slot > self.window.last && slot <= self.window.last_in_doubt {
             self.counters.note_missed(slot, slot);
             return Err(Outcome::TurnedAway);
-        } else if slot > self.window.last {
-            if self.window.may_lag() {
-                self.keep_refused(fragment);
-            }
-            return Err(Outcome::TooNew);
         }
         self.keep_refused(fragment);
-        Err(Outcome::TooOld)
+        Err(if slot > self.window.last { Outcome::TooNew } else { Outcome::TooOld })
     }
 
     /// Of a set's packets in a row, the highest data fragment and any parity fragment show all that it claims.

@@ -69,9 +69,14 @@ impl PacketChecker {
         let (slot, schedule) = (fragment.slot(), self.core.schedule());
         let root = *Authentic::check(fragment, schedule.leader(slot)?)?.root();
         let window = self.core.window();
+        if slot > window.last {
+            self.core.tip.lock().note_early_fragment(slot, &schedule, self.core.now());
+        }
         if window.may_lag() && slot > window.held_above {
             let mut newest = self.core.rpcs.newest_refused.lock();
             *newest = newest.max(Some(slot));
+            return None;
+        } else if slot > window.last {
             return None;
         } else if slot < window.first {
             self.core.tip.lock().note_old_fragment(slot, &schedule, self.core.now());

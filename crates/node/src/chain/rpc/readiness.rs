@@ -9,6 +9,9 @@ use crate::settings::TipSource;
 /// A working RPC gives several slots in this time.
 const UNHEARD_AFTER: Duration = Duration::from_secs(3);
 
+/// How the cause begins for which a node with a wrong tip is not ready.
+pub const OUTSIDE_WINDOW: &str = "leaders sign ever newer slots outside its window";
+
 impl Core {
     /// Says what is missing, if anything. Until a host's first `SetTip` the tip is slot 0, where a
     /// new chain begins. So a node that has that slot's leader does not wait for the call.
@@ -40,7 +43,18 @@ impl Core {
         } else if window.last_in_doubt > window.last && self.missed_at_start().is_some() {
             Err("every RPC may lag far, so the node is still looking for the chain".into())
         } else {
-            Ok(())
+            self.signers_verdict(window.tip)
+        }
+    }
+
+    /// Fails while the node refuses the chain's packets, since its window is not where the chain is.
+    fn signers_verdict(&self, tip: u64) -> Result<(), String> {
+        let outside = self.tip.lock().chain_outside_window(self.now());
+        match outside.filter(|_| !self.settings.trust_own_tip) {
+            Some(slot) => Err(format!(
+                "{OUTSIDE_WINDOW}: they are at slot {slot}, and its tip is {tip}; --trust-own-tip overrides this"
+            )),
+            None => Ok(()),
         }
     }
 

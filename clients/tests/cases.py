@@ -5,8 +5,9 @@ from itertools import accumulate
 from random import Random
 
 from rig import CHAIN_VERSION, FOREIGN_SLOTS, Node, Process, Rig, own_address, wait_until
+from tiny_blocks import node_with_long_chain, tiny_block
 
-from keelway import BlockRef, Follower
+from keelway import BlockRef, Follower, Keypair, messages
 
 CASES: list[Callable[[Rig], None]] = []
 # A parent below slot 1, from which the followers start.
@@ -172,6 +173,16 @@ def gives_parents_first_with_no_memory_for_children(rig: Rig) -> None:
 
 
 @case
+def takes_slot_zero_for_a_first_block_whatever_parent_it_names(rig: Rig) -> None:
+    """Bug 12502."""
+    node = rig.node("node").start()
+    id, fragments = tiny_block(Keypair.read(rig.key), 0, b"p" * 32)
+    with node.client.stub() as stub:
+        stub.SubmitFragments(messages.SubmitFragmentsRequest(fragments=fragments))
+    expect_whole(rig.drive("blocks", [node], from_=0), BlockRef(0, id), b"")
+
+
+@case
 def links_blocks_by_alpenglows_ids(rig: Rig) -> None:
     """Bug 9764. A child that comes first has only its chained root for a `parent_id`."""
     scratch, node = (rig.node(name, "--rules=solana").start() for name in ("scratch", "node"))
@@ -216,6 +227,16 @@ def goes_on_from_its_root_after_a_kill(rig: Rig) -> None:
     follower = rig.drive("blocks", [node], from_=291)
     for block in chain[290:]:
         expect_whole(follower, block, batch(block.slot, 100))
+
+
+@case
+def catches_up_from_further_back_than_its_list_holds(rig: Rig) -> None:
+    """Bug 12105. The node runs ahead of the reader, and ends a call at 32,768 blocks."""
+    follower = rig.drive(
+        "blocks", [node_with_long_chain(rig, 36_000)], from_=1, keep=30_000, quiet=True
+    )
+    for slot in range(1, 36_001):
+        assert follower.next("block")["slot"] == slot
 
 
 @case

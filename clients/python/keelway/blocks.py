@@ -7,10 +7,12 @@ from dataclasses import dataclass, field
 import keelway.v1.keelway_pb2 as messages
 from keelway.client import Client
 from keelway.follower import Follower
-from keelway.inventory import Name
+from keelway.inventory import pop_slots
 
 # What a chain's first block names as its parent.
 NO_PARENT = bytes(32)
+# An `int` and its place in a list.
+BATCH_END_BYTES = 40
 
 
 @dataclass(frozen=True)
@@ -31,11 +33,19 @@ class Version:
     slot: int
     id: bytes = b""
     alpenglow_id: bytes = b""
-    parent: Name = (0, NO_PARENT)
+    parent_slot: int = 0
+    parent_id: bytes = NO_PARENT
+    # As consensus has it. With an Alpenglow header, `parent_id` is only the node's guess.
+    named_parent_id: bytes = NO_PARENT
     # None once they are dropped for want of memory.
     parts: list[bytes] | None = field(default_factory=list)
     batch_ends: list[int] = field(default_factory=list)
     size: int = 0
+
+    def is_child_of(self, id: bytes, alpenglow_id: bytes) -> bool:
+        """That guess counts only for a parent that came without an Alpenglow id."""
+        is_named = self.named_parent_id in (id, alpenglow_id)
+        return is_named or (not alpenglow_id and self.parent_id == id)
 
 
 class Blocks:
@@ -59,24 +69,27 @@ class Blocks:
         self._on_event, self._free_bytes = on_event, memory_limit
         self._lowest_slot = 0
         self._begun: dict[int, Version] = {}
-        self._by_parent: dict[Name, list[Version]] = {}
+        # By their parent's slot.
+        self._waiting: dict[int, list[Version]] = {}
         self._ready: deque[Version] = deque()
-        # The `id` of each block, by either of its ids.
-        self._given: dict[Name, bytes] = {}
+        # By slot: each block's id and Alpenglow id.
+        self._given: dict[int, list[tuple[bytes, bytes]]] = {}
         # The versions that hold bytes. The first has gone longest without a range.
         self._holding: dict[Version, None] = {}
+        # Since a dropped block last had its turn. A liar can cause any number of drops.
+        self._has_asked_for_drop = False
 
     def forget_below(self, slot: int) -> None:
         """Raises the lowest slot. Call it as your root moves: a node allows 32,768 entries."""
         if slot <= self._lowest_slot:
             return
-        self._lowest_slot = slot
+        passed, self._lowest_slot = range(self._lowest_slot, slot), slot
         self._follower.forget_below(slot)
-        self._given = {name: id for name, id in self._given.items() if name[0] >= slot}
-        for passed in [at for at in self._begun if at < slot]:
-            self._drop_bytes(self._begun.pop(passed))
-        for parent in [name for name in self._by_parent if name[0] < slot]:
-            self._ready += self._by_parent.pop(parent)
+        pop_slots(self._given, passed)
+        for version in pop_slots(self._begun, passed):
+            self._drop_bytes(version)
+        for children in pop_slots(self._waiting, passed):
+            self._ready += children
 
     def __iter__(self) -> Iterator[WholeBlock]:
         yield from self._give_ready()
@@ -89,22 +102,24 @@ class Blocks:
         if event.HasField("range"):
             return self._add(event.range)
         if event.HasField("block"):
-            block = event.block
-            version = self._begun.pop(block.slot)
-            version.id, version.parent = block.id, (block.parent_slot, block.parent_id)
-            version.alpenglow_id = block.alpenglow.id
-            # With an Alpenglow header, `parent_id` is only the node's guess.
-            parent = block.parent_slot, block.alpenglow.parent_id or block.parent_id
-            if parent in self._given:
-                version.parent = block.parent_slot, self._given[parent]
-                self._ready.append(version)
-            elif parent[1] == NO_PARENT or block.parent_slot < self._lowest_slot:
-                self._ready.append(version)
-            else:
-                self._by_parent.setdefault(parent, []).append(version)
+            self._finish(event.block)
         elif event.HasField("abandoned") and event.abandoned.slot in self._begun:
             self._drop_bytes(self._begun.pop(event.abandoned.slot))
         self._on_event(event)
+
+    def _finish(self, block: messages.Block) -> None:
+        version = self._begun.pop(block.slot)
+        version.id, version.alpenglow_id = block.id, block.alpenglow.id
+        version.parent_slot, version.parent_id = block.parent_slot, block.parent_id
+        version.named_parent_id = block.alpenglow.parent_id or block.parent_id
+        is_first = version.named_parent_id == NO_PARENT or block.parent_slot >= block.slot
+        given = self._given.get(block.parent_slot, [])
+        if parent := next((it for it in given if version.is_child_of(*it)), None):
+            version.parent_id = parent[0]
+        if parent or is_first or block.parent_slot < self._lowest_slot:
+            self._ready.append(version)
+        else:
+            self._waiting.setdefault(block.parent_slot, []).append(version)
 
     def _add(self, part: messages.Range) -> None:
         version = self._begun.get(part.slot) or Version(part.slot)
@@ -116,30 +131,50 @@ class Blocks:
         version.parts.append(data)
         version.batch_ends += [version.size + end for end in part.batch_ends]
         version.size += len(data)
-        self._free_bytes -= len(data)
+        self._free_bytes -= len(data) + BATCH_END_BYTES * len(part.batch_ends)
         self._holding.pop(version, None)
         while self._free_bytes < 0 and self._holding:
             self._drop_bytes(next(iter(self._holding)))
+            if not self._has_asked_for_drop:
+                self._has_asked_for_drop = True
+                self._follower._ask_oldest_first()
         self._holding[version] = None
 
     def _drop_bytes(self, version: Version) -> None:
         self._holding.pop(version, None)
-        self._free_bytes += version.size
+        self._free_bytes += version.size + BATCH_END_BYTES * len(version.batch_ends)
         version.parts, version.batch_ends, version.size = None, [], 0
 
     def _give_ready(self) -> Iterator[WholeBlock]:
         while self._ready:
             version = self._ready.popleft()
-            name, parts, batch_ends = (version.slot, version.id), version.parts, version.batch_ends
+            parts, batch_ends = version.parts, version.batch_ends
             self._drop_bytes(version)
             if version.slot < self._lowest_slot:
                 continue
             if parts is None:
-                self._follower.ask_again(*name)
+                self._ask_again(version)
                 continue
-            for id in filter(None, (version.id, version.alpenglow_id)):
-                self._given[version.slot, id] = version.id
-                for child in self._by_parent.pop((version.slot, id), []):
-                    child.parent = name
-                    self._ready.append(child)
-            yield WholeBlock(*name, *version.parent, b"".join(parts), batch_ends)
+            self._given.setdefault(version.slot, []).append((version.id, version.alpenglow_id))
+            for child in self._children(version):
+                self._waiting[version.slot].remove(child)
+                child.parent_id = version.id
+                self._ready.append(child)
+            parent = version.parent_slot, version.parent_id
+            yield WholeBlock(version.slot, version.id, *parent, b"".join(parts), batch_ends)
+
+    def _children(self, parent: Version) -> list[Version]:
+        waiting = self._waiting.get(parent.slot, [])
+        return [it for it in waiting if it.is_child_of(parent.id, parent.alpenglow_id)]
+
+    def _ask_again(self, version: Version) -> None:
+        """For a block that has lost its bytes, and at once for its descendants that have too."""
+        self._has_asked_for_drop = False
+        self._follower.ask_again(version.slot, version.id)
+        descendants = self._children(version)
+        while descendants:
+            it = descendants.pop()
+            descendants += self._children(it)
+            if it.parts is None:
+                self._waiting[it.parent_slot].remove(it)
+                self._follower.ask_again(it.slot, it.id)

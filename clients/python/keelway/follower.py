@@ -12,7 +12,10 @@ from keelway.failover import Failover
 from keelway.inventory import MOST_ENTRIES, Inventory
 
 # A new call ends the node's searches for ancestors, so one is made only to drop this many entries.
+# It also sends the whole list, so it must drop a quarter as many as that has.
 MOST_FORGOTTEN = 256
+# How a node ends a call whose list has grown too long.
+TOO_LONG = f"a follower may have at most {MOST_ENTRIES} "
 
 
 class Follower:
@@ -31,7 +34,7 @@ class Follower:
         self._failover = Failover(client)
         # The entries that the node still keeps for this call, though they are forgotten here.
         self._forgotten = 0
-        self._needs_new_call = False
+        self._needs_new_call = self._needs_oldest_first = False
         # Nodes in a row whose answer no waiting can cure.
         self._refusals = 0
 
@@ -43,8 +46,12 @@ class Follower:
 
     def ask_again(self, slot: int, id: bytes) -> None:
         """Makes a block that was given come once more."""
-        self.inventory.parents.pop((slot, id), None)
-        self._needs_new_call = True
+        self.inventory.forget_block(slot, id)
+        self._ask_oldest_first()
+
+    def _ask_oldest_first(self) -> None:
+        """Makes a new call, in which everything comes oldest first until it has caught up."""
+        self._needs_new_call = self._needs_oldest_first = True
 
     def __iter__(self) -> Iterator[messages.FollowEvent]:
         while True:
@@ -52,6 +59,9 @@ class Follower:
             try:
                 yield from self._call(node)
             except KeelwayError as error:
+                # The node's copy of the list also has what was forgotten here, or is still unread.
+                if error.message.startswith(TOO_LONG) and len(self.inventory) <= MOST_ENTRIES:
+                    continue
                 self._refusals = 0 if error.is_temporary else self._refusals + 1
                 if self._refusals >= len(self._nodes) or error.reason == "closed":
                     raise
@@ -62,7 +72,8 @@ class Follower:
     def _call(self, node: Address) -> Iterator[messages.FollowEvent]:
         """Ends when the node needs a new request."""
         has = self.inventory
-        self._forgotten, self._needs_new_call = 0, False
+        has.read_to.slow |= self._needs_oldest_first
+        self._forgotten, self._needs_new_call, self._needs_oldest_first = 0, False, False
         with closing(self._failover.batches(node, has.request())) as batches:
             for batch in batches:
                 has.forget_below(batch.from_slot)
@@ -75,5 +86,6 @@ class Follower:
                         self._needs_new_call = True
                 has.read_to = messages.ReadMark.FromString(batch.read_to.SerializeToString())
                 room = max(MOST_ENTRIES - len(has), 0)
-                if self._needs_new_call or self._forgotten > min(room, MOST_FORGOTTEN):
+                most_forgotten = min(room, max(MOST_FORGOTTEN, len(has) // 4))
+                if self._needs_new_call or self._forgotten > most_forgotten:
                     return

@@ -1,10 +1,22 @@
 """What a follower has, which is all that a node needs to go on from there."""
 
+from typing import TypeVar
+
 import keelway.v1.keelway_pb2 as messages
 
 MOST_ENTRIES = 32_768
 # A block's slot and id.
 Name = tuple[int, bytes]
+# A block's parent, and its Alpenglow id and the one that names its parent, which may be empty.
+Links = tuple[int, bytes, bytes, bytes]
+T = TypeVar("T")
+
+
+def pop_slots(by_slot: dict[int, T], slots: range) -> list[T]:
+    """Takes these slots out. A root that moves by one slot must not cost a pass over them all."""
+    is_few = slots.stop - slots.start <= len(by_slot)
+    passed = slots if is_few else sorted(it for it in by_slot if it in slots)
+    return [by_slot.pop(it) for it in passed if it in by_slot]
 
 
 class Inventory:
@@ -12,17 +24,17 @@ class Inventory:
 
     def __init__(self, lowest_slot: int | None, is_early: bool) -> None:
         self.lowest_slot, self.is_early = lowest_slot, is_early
-        self.parents: dict[Name, Name] = {}
-        # Of those blocks that have them: the Alpenglow id, and the one that names the parent.
-        self._alpenglow: dict[Name, tuple[bytes, bytes]] = {}
+        # By slot and id.
+        self._blocks: dict[int, dict[bytes, Links]] = {}
         # By slot: the next index and the last root.
-        self.begun: dict[int, tuple[int, bytes]] = {}
-        # By slot and kind.
-        self.conflicts: set[tuple[int, str]] = set()
+        self._begun: dict[int, tuple[int, bytes]] = {}
+        # The kinds, by slot.
+        self._conflicts: dict[int, set[str]] = {}
+        self._blocks_and_conflicts = 0
         self.read_to = messages.ReadMark()
 
     def __len__(self) -> int:
-        return len(self.parents) + len(self.begun) + len(self.conflicts)
+        return self._blocks_and_conflicts + len(self._begun)
 
     def wants(self, slot: int) -> bool:
         return slot >= (self.lowest_slot or 0)
@@ -30,11 +42,15 @@ class Inventory:
     def forget_below(self, slot: int) -> None:
         """Raises the lowest slot. It never goes down."""
         if self.lowest_slot is None or slot > self.lowest_slot:
+            passed = range(self.lowest_slot or 0, slot)
             self.lowest_slot = max(slot, 0)
-            self.parents = {name: it for name, it in self.parents.items() if name[0] >= slot}
-            self._alpenglow = {name: it for name, it in self._alpenglow.items() if name[0] >= slot}
-            self.begun = {at: it for at, it in self.begun.items() if at >= slot}
-            self.conflicts = {it for it in self.conflicts if it[0] >= slot}
+            pop_slots(self._begun, passed)
+            self._blocks_and_conflicts -= sum(map(len, pop_slots(self._blocks, passed)))
+            self._blocks_and_conflicts -= sum(map(len, pop_slots(self._conflicts, passed)))
+
+    def forget_block(self, slot: int, id: bytes) -> None:
+        """Takes a whole block off the list, so that the next call gives it again."""
+        self._blocks_and_conflicts -= bool(self._blocks.get(slot, {}).pop(id, None))
 
     def middle_slot(self) -> int:
         """The slot that has about half of the entries below it."""
@@ -42,7 +58,9 @@ class Inventory:
 
     def slot_above(self, entries: int) -> int:
         """The slot that has about so many entries below it."""
-        slots = sorted([*self.begun, *(it[0] for it in (*self.parents, *self.conflicts))])
+        slots = [slot for slot, blocks in self._blocks.items() for _ in blocks]
+        slots += [slot for slot, kinds in self._conflicts.items() for _ in kinds]
+        slots = sorted([*slots, *self._begun])
         return slots[min(entries, len(slots) - 1)] if slots else self.lowest_slot or 0
 
     def note(self, event: messages.FollowEvent) -> bool:
@@ -53,34 +71,35 @@ class Inventory:
             return False
         match kind:
             case "range":
-                self.begun[event.range.slot] = event.range.end, event.range.root
+                self._begun[event.range.slot] = event.range.end, event.range.root
             case "block":
-                block = event.block
-                self.parents[block.slot, block.id] = block.parent_slot, block.parent_id
-                if own_id := block.alpenglow.id:
-                    self._alpenglow[block.slot, block.id] = own_id, block.alpenglow.parent_id
-                self.begun.pop(block.slot, None)
+                block, blocks = event.block, self._blocks.setdefault(event.block.slot, {})
+                self._blocks_and_conflicts += block.id not in blocks
+                alpenglow = block.alpenglow.id, block.alpenglow.parent_id
+                blocks[block.id] = block.parent_slot, block.parent_id, *alpenglow
+                self._begun.pop(block.slot, None)
             case "abandoned":
-                self.begun.pop(event.abandoned.slot, None)
+                self._begun.pop(event.abandoned.slot, None)
             case "conflict":
-                self.conflicts.add((event.conflict.slot, event.conflict.kind))
+                kinds = self._conflicts.setdefault(event.conflict.slot, set())
+                self._blocks_and_conflicts += event.conflict.kind not in kinds
+                kinds.add(event.conflict.kind)
         return True
 
-    def _listed(self, name: Name, parent: Name) -> messages.Block:
-        block = messages.Block(slot=name[0], id=name[1], parent_slot=parent[0], parent_id=parent[1])
-        if name in self._alpenglow:
-            block.alpenglow.id, block.alpenglow.parent_id = self._alpenglow[name]
-        return block
-
     def request(self) -> messages.FollowRequest:
-        return messages.FollowRequest(
-            from_slot=self.lowest_slot,
-            blocks=[self._listed(name, parent) for name, parent in self.parents.items()],
-            begun=[
-                messages.BegunVersion(slot=slot, next_index=next_index, last_root=last_root)
-                for slot, (next_index, last_root) in self.begun.items()
-            ],
-            conflicts=[messages.Conflict(slot=slot, kind=kind) for slot, kind in self.conflicts],
-            early=self.is_early,
-            read_to=self.read_to if self.read_to.run else None,
+        read_to = self.read_to if self.read_to.run else None
+        request = messages.FollowRequest(
+            from_slot=self.lowest_slot, early=self.is_early, read_to=read_to
         )
+        for slot, blocks in self._blocks.items():
+            for id, (parent_slot, parent_id, alpenglow_id, named_parent_id) in blocks.items():
+                it = request.blocks.add(
+                    slot=slot, id=id, parent_slot=parent_slot, parent_id=parent_id
+                )
+                if alpenglow_id:
+                    it.alpenglow.id, it.alpenglow.parent_id = alpenglow_id, named_parent_id
+        for slot, (next_index, last_root) in self._begun.items():
+            request.begun.add(slot=slot, next_index=next_index, last_root=last_root)
+        for slot, kinds in self._conflicts.items():
+            request.conflicts.extend(messages.Conflict(slot=slot, kind=it) for it in kinds)
+        return request

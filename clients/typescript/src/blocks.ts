@@ -1,9 +1,10 @@
 /** Joins a follower's ranges into whole blocks, and gives each after its parent. */
 
+import { extractAt, popSlots, pushAt } from "./by-slot.js";
 import type { Client } from "./client.js";
 import { Follower } from "./follower.js";
 import type { Block, FollowEvent, Range } from "./gen/keelway_pb.js";
-import { copy, nameOf } from "./inventory.js";
+import { copy } from "./inventory.js";
 
 export interface WholeBlock {
   slot: bigint;
@@ -26,6 +27,9 @@ export interface BlocksOptions {
   memoryLimit?: number;
 }
 
+/** A number's place in an array. */
+const BATCH_END_BYTES = 8;
+
 /** The bytes of a block that is begun, or that waits for its parent. */
 class Version {
   /** `undefined` once they are dropped for want of memory. */
@@ -36,11 +40,24 @@ class Version {
   heldBytes = 0;
 }
 
+/** What a block's children may know it by. */
+interface Ids {
+  id: Buffer;
+  alpenglowId: Buffer | undefined;
+}
+
 interface Finished {
   block: Omit<WholeBlock, "data" | "batchEnds">;
-  /** Its name by each of its ids. */
-  names: string[];
+  ids: Ids;
+  /** As consensus has it. With an Alpenglow header, `parentId` is only the node's guess. */
+  namedParentId: Buffer;
   version: Version;
+}
+
+/** That guess counts only for a parent that came without an Alpenglow id. */
+function isChildOf({ block, namedParentId }: Finished, { id, alpenglowId }: Ids): boolean {
+  if (namedParentId.equals(id)) return true;
+  return alpenglowId ? namedParentId.equals(alpenglowId) : block.parentId.equals(id);
 }
 
 /**
@@ -53,14 +70,16 @@ export class Blocks implements AsyncIterable<WholeBlock> {
   readonly #follower: Follower;
   readonly #onEvent: BlocksOptions["onEvent"];
   readonly #begun = new Map<bigint, Version>();
-  readonly #byParent = new Map<string, { parentSlot: bigint; children: Finished[] }>();
+  /** By their parent's slot. */
+  readonly #waiting = new Map<bigint, Finished[]>();
   readonly #ready: Finished[] = [];
-  /** Each block, by each of its names. */
-  readonly #given = new Map<string, { slot: bigint; id: Buffer }>();
+  readonly #given = new Map<bigint, Ids[]>();
   /** The versions that hold bytes. The first has gone longest without a range. */
   readonly #holding = new Set<Version>();
   #freeBytes: number;
   #lowestSlot = 0n;
+  /** Since a dropped block last had its turn. A liar can cause any number of drops. */
+  #hasAskedForDrop = false;
 
   /** `fromSlot` `undefined` means the present. */
   constructor(client: Client, fromSlot: bigint | undefined, options: BlocksOptions = {}) {
@@ -72,11 +91,12 @@ export class Blocks implements AsyncIterable<WholeBlock> {
   /** Raises the lowest slot. Call it as your root moves: a node allows 32,768 entries. */
   forgetBelow(slot: bigint): void {
     if (slot <= this.#lowestSlot) return;
+    const from = this.#lowestSlot;
     this.#lowestSlot = slot;
     this.#follower.forgetBelow(slot);
-    for (const [name, it] of this.#given) if (it.slot < slot) this.#given.delete(name);
-    for (const at of this.#begun.keys()) if (at < slot) this.#discard(at);
-    for (const [name, it] of this.#byParent) if (it.parentSlot < slot) this.#releaseChildren(name);
+    popSlots(this.#given, from, slot);
+    for (const version of popSlots(this.#begun, from, slot)) this.#dropBytes(version);
+    for (const child of popSlots(this.#waiting, from, slot).flat()) this.#ready.push(child);
   }
 
   async *[Symbol.asyncIterator](): AsyncGenerator<WholeBlock> {
@@ -99,10 +119,10 @@ export class Blocks implements AsyncIterable<WholeBlock> {
     const version = this.#begun.get(slot) ?? new Version();
     this.#begun.set(slot, version);
     if (!version.parts) return;
-    if (version.parts.at(-1)?.buffer !== data.buffer) {
-      version.heldBytes += data.buffer.byteLength;
-      this.#freeBytes -= data.buffer.byteLength;
-    }
+    const isNewMessage = version.parts.at(-1)?.buffer !== data.buffer;
+    const bytes = (isNewMessage ? data.buffer.byteLength : 0) + BATCH_END_BYTES * batchEnds.length;
+    version.heldBytes += bytes;
+    this.#freeBytes -= bytes;
     version.parts.push(data);
     for (const end of batchEnds) version.batchEnds.push(version.size + end);
     version.size += data.length;
@@ -110,6 +130,8 @@ export class Blocks implements AsyncIterable<WholeBlock> {
     for (const oldest of this.#holding) {
       if (this.#freeBytes >= 0) break;
       this.#dropBytes(oldest);
+      if (!this.#hasAskedForDrop) this.#follower.askOldestFirst();
+      this.#hasAskedForDrop = true;
     }
     this.#holding.add(version);
   }
@@ -119,19 +141,14 @@ export class Blocks implements AsyncIterable<WholeBlock> {
     if (!version) throw new Error(`the node ended slot ${slot} before it began it`);
     this.#begun.delete(slot);
     const block = { slot, id: copy(id), parentSlot, parentId: copy(parentId) };
-    const names = (alpenglow ? [id, alpenglow.id] : [id]).map((it) => nameOf(slot, it));
-    // With an Alpenglow header, `parentId` is only the node's guess.
-    const namedId = alpenglow?.parentId ?? parentId;
-    const parent = nameOf(parentSlot, namedId);
-    const given = this.#given.get(parent);
-    if (given) block.parentId = given.id;
-    if (given || namedId.every((byte) => byte === 0) || parentSlot < this.#lowestSlot) {
-      this.#ready.push({ block, names, version });
-    } else {
-      const waiting = this.#byParent.get(parent) ?? { parentSlot, children: [] };
-      waiting.children.push({ block, names, version });
-      this.#byParent.set(parent, waiting);
-    }
+    const ids = { id: block.id, alpenglowId: alpenglow && copy(alpenglow.id) };
+    const namedParentId = alpenglow ? copy(alpenglow.parentId) : block.parentId;
+    const finished = { block, ids, namedParentId, version };
+    const isFirst = namedParentId.every((byte) => byte === 0) || parentSlot >= slot;
+    const parent = this.#given.get(parentSlot)?.find((it) => isChildOf(finished, it));
+    if (parent) block.parentId = parent.id;
+    if (parent || isFirst || parentSlot < this.#lowestSlot) this.#ready.push(finished);
+    else pushAt(this.#waiting, parentSlot, finished);
   }
 
   #discard(slot: bigint): void {
@@ -146,27 +163,32 @@ export class Blocks implements AsyncIterable<WholeBlock> {
     Object.assign(version, { parts: undefined, batchEnds: [], heldBytes: 0 });
   }
 
-  #releaseChildren(parent: string): void {
-    for (const child of this.#byParent.get(parent)?.children ?? []) {
-      child.block.parentId = this.#given.get(parent)?.id ?? child.block.parentId;
-      this.#ready.push(child);
+  /** For a block that has lost its bytes, and at once for its descendants that have too. */
+  #askAgain(first: Finished): void {
+    this.#hasAskedForDrop = false;
+    const descendants = [first];
+    for (const { block, ids, version } of descendants) {
+      if (!version.parts) this.#follower.askAgain(block);
+      const waiting = this.#waiting.get(block.slot) ?? [];
+      for (const it of waiting) if (isChildOf(it, ids)) descendants.push(it);
+      extractAt(this.#waiting, block.slot, (it) => isChildOf(it, ids) && !it.version.parts);
     }
-    this.#byParent.delete(parent);
   }
 
   *#giveReady(): Generator<WholeBlock> {
     for (let next = this.#ready.shift(); next; next = this.#ready.shift()) {
-      const { block, names, version } = next;
+      const { block, ids, version } = next;
       const { parts, batchEnds } = version;
       this.#dropBytes(version);
       if (block.slot < this.#lowestSlot) continue;
       if (!parts) {
-        this.#follower.askAgain(block);
+        this.#askAgain(next);
         continue;
       }
-      for (const name of names) {
-        this.#given.set(name, block);
-        this.#releaseChildren(name);
+      pushAt(this.#given, block.slot, ids);
+      for (const child of extractAt(this.#waiting, block.slot, (it) => isChildOf(it, ids))) {
+        child.block.parentId = ids.id;
+        this.#ready.push(child);
       }
       yield { ...block, data: Buffer.concat(parts), batchEnds };
     }

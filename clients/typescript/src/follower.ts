@@ -6,10 +6,15 @@ import { type Client, RETRY_MS } from "./client.js";
 import { KeelwayError } from "./errors.js";
 import { Failover } from "./failover.js";
 import type { FollowEvent } from "./gen/keelway_pb.js";
-import { type BlockRef, Inventory, MOST_ENTRIES, nameOf } from "./inventory.js";
+import { type BlockRef, Inventory, MOST_ENTRIES } from "./inventory.js";
 
-/** A new call ends the node's searches for ancestors, so one is made only to drop this many. */
+/**
+ * A new call ends the node's searches for ancestors, so one is made only to drop this many.
+ * It also sends the whole list, so it must drop a quarter as many as that has.
+ */
 const MOST_FORGOTTEN = 256;
+/** How a node ends a call whose list has grown too long. */
+const TOO_LONG = `invalid: a follower may have at most ${MOST_ENTRIES} `;
 
 /**
  * Iterate over it for the events of every block from a slot on, and of their ancestors.
@@ -24,6 +29,7 @@ export class Follower implements AsyncIterable<FollowEvent> {
   /** The entries that the node still keeps for this call, though they are forgotten here. */
   #forgotten = 0;
   #needsNewCall = false;
+  #needsOldestFirst = false;
   /** Nodes in a row whose answer no waiting can cure. */
   #refusals = 0;
 
@@ -45,9 +51,15 @@ export class Follower implements AsyncIterable<FollowEvent> {
   }
 
   /** Makes a block that was given come once more. */
-  askAgain({ slot, id }: BlockRef): void {
-    this.inventory.blocks.delete(nameOf(slot, id));
+  askAgain(block: BlockRef): void {
+    this.inventory.forgetBlock(block);
+    this.askOldestFirst();
+  }
+
+  /** @internal Makes a new call, in which everything comes oldest first until it has caught up. */
+  askOldestFirst(): void {
     this.#needsNewCall = true;
+    this.#needsOldestFirst = true;
   }
 
   async *[Symbol.asyncIterator](): AsyncGenerator<FollowEvent> {
@@ -57,6 +69,8 @@ export class Follower implements AsyncIterable<FollowEvent> {
         yield* this.#call(node);
       } catch (error) {
         if (!(error instanceof KeelwayError) || error.reason === "closed") throw error;
+        // The node's copy of the list also has what was forgotten here, or is yet to be read.
+        if (error.message.startsWith(TOO_LONG) && this.inventory.size <= MOST_ENTRIES) continue;
         this.#refusals = error.isTemporary ? 0 : this.#refusals + 1;
         if (this.#refusals >= this.#nodes.length) throw error;
         this.#failover.report(node, error);
@@ -70,7 +84,9 @@ export class Follower implements AsyncIterable<FollowEvent> {
   async *#call(node: Address): AsyncGenerator<FollowEvent> {
     const has = this.inventory;
     this.#forgotten = 0;
+    if (has.readTo && this.#needsOldestFirst) has.readTo.slow = true;
     this.#needsNewCall = false;
+    this.#needsOldestFirst = false;
     for await (const batch of this.#failover.batches(node, has.request())) {
       has.forgetBelow(batch.fromSlot);
       for (const event of batch.events) {
@@ -81,7 +97,8 @@ export class Follower implements AsyncIterable<FollowEvent> {
       }
       has.readTo = batch.readTo;
       const room = Math.max(MOST_ENTRIES - has.size, 0);
-      if (this.#needsNewCall || this.#forgotten > Math.min(room, MOST_FORGOTTEN)) return;
+      const mostForgotten = Math.min(room, Math.max(MOST_FORGOTTEN, has.size / 4));
+      if (this.#needsNewCall || this.#forgotten > mostForgotten) return;
     }
   }
 }

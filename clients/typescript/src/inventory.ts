@@ -1,6 +1,7 @@
 /** What a follower has, which is all that a node needs to go on from there. */
 
 import type { MessageInitShape } from "@bufbuild/protobuf";
+import { extractAt, popSlots, pushAt } from "./by-slot.js";
 import type { FollowEvent, FollowRequestSchema, ReadMark } from "./gen/keelway_pb.js";
 
 export const MOST_ENTRIES = 32_768;
@@ -17,21 +18,16 @@ export interface LinkedBlock extends BlockRef {
   alpenglow?: { id: Uint8Array; parentId: Uint8Array };
 }
 
-/** A map's key for a block. */
-export function nameOf(slot: bigint, id: Uint8Array): string {
-  return `${slot}:${Buffer.from(id).toString("hex")}`;
-}
-
 /** An event's bytes are a view of its whole batch, which a copy does not keep in memory. */
 export function copy(bytes: Uint8Array): Buffer {
   return Buffer.alloc(bytes.length, bytes);
 }
 
 export class Inventory {
-  readonly blocks = new Map<string, LinkedBlock>();
+  readonly #blocks = new Map<bigint, LinkedBlock[]>();
   readonly #begun = new Map<bigint, { slot: bigint; nextIndex: number; lastRoot: Uint8Array }>();
-  readonly #conflicts = new Map<string, { slot: bigint; kind: string }>();
-  readonly #lists = [this.blocks, this.#begun, this.#conflicts] as Map<unknown, { slot: bigint }>[];
+  readonly #conflicts = new Map<bigint, { slot: bigint; kind: string }[]>();
+  #blocksAndConflicts = 0;
   readTo: ReadMark | undefined;
 
   constructor(
@@ -42,16 +38,23 @@ export class Inventory {
 
   /** How many entries its request has. */
   get size(): number {
-    return this.blocks.size + this.#begun.size + this.#conflicts.size;
+    return this.#blocksAndConflicts + this.#begun.size;
   }
 
   /** Raises the lowest slot. It never goes down. */
   forgetBelow(slot: bigint): void {
     if (slot < 0n || (this.lowestSlot !== undefined && slot <= this.lowestSlot)) return;
+    const from = this.lowestSlot ?? 0n;
     this.lowestSlot = slot;
-    for (const list of this.#lists) {
-      for (const [key, entry] of list) if (entry.slot < slot) list.delete(key);
-    }
+    popSlots(this.#begun, from, slot);
+    this.#blocksAndConflicts -= popSlots(this.#blocks, from, slot).flat().length;
+    this.#blocksAndConflicts -= popSlots(this.#conflicts, from, slot).flat().length;
+  }
+
+  /** Takes a whole block off the list, so that the next call gives it again. */
+  forgetBlock({ slot, id }: BlockRef): void {
+    const isIt = (it: BlockRef) => Buffer.compare(it.id, id) === 0;
+    this.#blocksAndConflicts -= extractAt(this.#blocks, slot, isIt).length;
   }
 
   /** Takes in an event. It returns false for one below the lowest slot. */
@@ -63,7 +66,8 @@ export class Inventory {
       this.#begun.set(slot, { slot, nextIndex: kind.value.end, lastRoot: copy(kind.value.root) });
     } else if (kind.case === "block") {
       const { id, parentSlot, parentId, alpenglow } = kind.value;
-      this.blocks.set(nameOf(slot, id), {
+      this.#blocksAndConflicts += 1;
+      pushAt(this.#blocks, slot, {
         slot,
         id: copy(id),
         parentSlot,
@@ -76,7 +80,10 @@ export class Inventory {
     } else if (kind.case === "abandoned") {
       this.#begun.delete(slot);
     } else if (kind.case === "conflict") {
-      this.#conflicts.set(`${slot}:${kind.value.kind}`, { slot, kind: kind.value.kind });
+      const conflict = { slot, kind: kind.value.kind };
+      const repeats = extractAt(this.#conflicts, slot, (it) => it.kind === conflict.kind);
+      this.#blocksAndConflicts += 1 - repeats.length;
+      pushAt(this.#conflicts, slot, conflict);
     }
     return true;
   }
@@ -84,9 +91,9 @@ export class Inventory {
   request(): MessageInitShape<typeof FollowRequestSchema> {
     return {
       fromSlot: this.lowestSlot,
-      blocks: [...this.blocks.values()],
+      blocks: [...this.#blocks.values()].flat(),
       begun: [...this.#begun.values()],
-      conflicts: [...this.#conflicts.values()],
+      conflicts: [...this.#conflicts.values()].flat(),
       early: this.isEarly,
       readTo: this.readTo,
     };

@@ -1,10 +1,13 @@
 //! Whole blocks, each after its parent.
 
+mod held;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use keelway_proto::{self as proto, BlockName, FollowKind, Inventory, Refusal, block_id};
 
+use self::held::{HeldBytes, Joined, Ticket};
 use crate::{Client, Error, Follower};
 
 /// A block with its bytes.
@@ -27,6 +30,9 @@ pub struct WholeBlock {
 /// Every block from a slot on, each once and after its parent, unless that is below the lowest slot.
 ///
 /// It waits and fails over like a [`Follower`]. Dropping a pending call loses no block.
+///
+/// Blocks that are unfinished or lack their parent hold at most 1 GiB. Past that, their bytes are dropped,
+/// and the node is asked again when their turn comes.
 pub struct Blocks {
     follower: Follower,
     order: ParentsFirst,
@@ -47,18 +53,13 @@ impl Blocks {
             if let Some(block) = self.order.ready.pop_front() {
                 return Ok(block);
             }
+            if let Some(again) = self.order.take_request() {
+                self.follower.ask_oldest_first(again);
+            }
             let batch = self.follower.next_batch().await?;
             self.order.forget_below(batch.from_slot);
             for kind in batch.events.into_iter().filter_map(|event| event.kind) {
-                let ids = match &kind {
-                    FollowKind::Block(proto::Block { alpenglow: Some(it), .. }) => {
-                        Some((block_id(&it.id)?, block_id(&it.parent_id)?))
-                    }
-                    _ => None,
-                };
-                if let Some(block) = self.order.versions.add(kind)? {
-                    self.order.add(block, ids);
-                }
+                self.order.take(kind)?;
             }
         }
     }
@@ -72,7 +73,7 @@ impl Blocks {
 
 /// Joins the ranges that a [`Follower`] gives into blocks, in the order in which they complete.
 #[derive(Default)]
-pub struct BegunBlocks(BTreeMap<u64, (Vec<u8>, Vec<u32>)>);
+pub struct BegunBlocks(BTreeMap<u64, Joined>);
 
 impl BegunBlocks {
     /// Takes the next event, and returns the block that it completes.
@@ -82,22 +83,13 @@ impl BegunBlocks {
                 if range.start == 0 {
                     self.0.remove(&range.slot);
                 }
-                let (data, batch_ends) = self.0.entry(range.slot).or_default();
-                batch_ends.extend(range.batch_ends.iter().map(|end| data.len() as u32 + end));
-                data.extend_from_slice(&range.data);
+                self.0.entry(range.slot).or_default().append(&range);
             }
             FollowKind::Abandoned(abandoned) => _ = self.0.remove(&abandoned.slot),
             FollowKind::Block(block) => {
-                let (slot, parent_slot) = (block.slot, block.parent_slot);
-                let (data, batch_ends) = self.0.remove(&slot).unwrap_or_default();
-                if data.len() as u64 != block.bytes {
-                    return Err(Refusal::Invalid(format!(
-                        "the ranges of slot {slot} are not its block"
-                    )));
-                }
-                let (id, parent_id) = (block_id(&block.id)?, block_id(&block.parent_id)?);
-                let data = data.into();
-                return Ok(Some(WholeBlock { slot, id, parent_slot, parent_id, data, batch_ends }));
+                let joined = self.0.remove(&block.slot).unwrap_or_default();
+                joined.check_is(&block)?;
+                return Ok(Some(joined.fill(without_bytes(&block)?)));
             }
             _ => {}
         }
@@ -110,49 +102,133 @@ impl BegunBlocks {
     }
 }
 
-/// A block, and the id by which its children name it under Solana's rules.
-type Named = (WholeBlock, Option<[u8; 32]>);
+/// What a block's children may know it by.
+#[derive(Clone, Copy)]
+struct Ids {
+    id: [u8; 32],
+    alpenglow_id: Option<[u8; 32]>,
+}
+
+/// A whole block that has not been released.
+struct Finished {
+    /// Without its bytes.
+    block: WholeBlock,
+    ids: Ids,
+    /// As consensus has it. With an Alpenglow header, the block's own `parent_id` is only the node's guess.
+    named_parent_id: [u8; 32],
+    bytes: Ticket,
+}
+
+impl Finished {
+    /// For a block in its parent's slot. That guess counts only for a parent that came without an Alpenglow id.
+    fn is_child_of(&self, parent: Ids) -> bool {
+        self.named_parent_id == parent.id
+            || parent
+                .alpenglow_id
+                .map_or(self.block.parent_id == parent.id, |id| self.named_parent_id == id)
+    }
+}
 
 #[derive(Default)]
 struct ParentsFirst {
     lowest_slot: u64,
-    versions: BegunBlocks,
-    /// By their parent.
-    waiting: BTreeMap<BlockName, Vec<Named>>,
-    /// The `id` of each that is ready or has been taken, by either of its ids.
-    released: BTreeMap<BlockName, [u8; 32]>,
+    held: HeldBytes,
+    begun: BTreeMap<u64, Ticket>,
+    /// By their parent's slot.
+    waiting: BTreeMap<u64, Vec<Finished>>,
+    /// Those that are ready or have been taken, by slot.
+    released: BTreeMap<u64, Vec<Ids>>,
     ready: VecDeque<WholeBlock>,
+    /// The blocks whose bytes were dropped, and whose turn has come or is next.
+    again: Vec<BlockName>,
+    /// Since the last such turn. Only the first drop costs a call, because a liar can cause any number.
+    has_asked_for_drop: bool,
 }
 
 impl ParentsFirst {
-    /// `alpenglow` is the block's Alpenglow id and the one that names its parent. Its `parent_id` is then only the node's guess.
-    fn add(&mut self, block: WholeBlock, alpenglow: Option<([u8; 32], [u8; 32])>) {
-        let (own_id, parent_id) = alpenglow.unzip();
-        let parent = (block.parent_slot, parent_id.unwrap_or(block.parent_id));
-        let is_first = parent.1 == [0; 32] || block.slot == 0;
-        if let Some(&parent_id) = self.released.get(&parent) {
-            self.release(vec![(WholeBlock { parent_id, ..block }, own_id)]);
-        } else if is_first || block.parent_slot < self.lowest_slot {
-            self.release(vec![(block, own_id)]);
-        } else {
-            self.waiting.entry(parent).or_default().push((block, own_id));
+    /// If the node must give old blocks first: those that it must give again.
+    fn take_request(&mut self) -> Option<Vec<BlockName>> {
+        let is_first_drop = self.held.take_has_dropped() && !self.has_asked_for_drop;
+        let is_turn = !self.again.is_empty();
+        self.has_asked_for_drop = !is_turn && (self.has_asked_for_drop || is_first_drop);
+        (is_first_drop || is_turn).then(|| std::mem::take(&mut self.again))
+    }
+
+    fn take(&mut self, kind: FollowKind) -> Result<(), Refusal> {
+        match kind {
+            FollowKind::Range(range) => {
+                let ticket = self.begun.get(&range.slot).copied();
+                if let Some(mut joined) =
+                    ticket.map_or_else(|| Some(Joined::default()), |it| self.held.take(it))
+                {
+                    joined.append(&range);
+                    self.begun.insert(range.slot, self.held.put(joined));
+                }
+            }
+            FollowKind::Abandoned(abandoned) => {
+                self.begun.remove(&abandoned.slot).and_then(|it| self.held.take(it));
+            }
+            FollowKind::Block(block) => {
+                let bytes = self.begun.remove(&block.slot);
+                let bytes = bytes.unwrap_or_else(|| self.held.put(Joined::default()));
+                self.held.get(bytes).map_or(Ok(()), |it| it.check_is(&block))?;
+                let alpenglow_id =
+                    block.alpenglow.as_ref().map(|it| block_id(&it.id)).transpose()?;
+                let named_parent_id = block_id(block.named_parent_id())?;
+                let block = without_bytes(&block)?;
+                let ids = Ids { id: block.id, alpenglow_id };
+                self.add(Finished { block, ids, named_parent_id, bytes });
+            }
+            _ => {}
         }
+        Ok(())
+    }
+
+    fn add(&mut self, mut finished: Finished) {
+        let parent_slot = finished.block.parent_slot;
+        let is_first = finished.named_parent_id == [0; 32] || parent_slot >= finished.block.slot;
+        let mut candidates = self.released.get(&parent_slot).into_iter().flatten();
+        if let Some(parent) = candidates.find(|&&it| finished.is_child_of(it)) {
+            finished.block.parent_id = parent.id;
+        } else if !is_first && parent_slot >= self.lowest_slot {
+            return self.waiting.entry(parent_slot).or_default().push(finished);
+        }
+        self.release(vec![finished]);
     }
 
     /// With their descendants.
-    fn release(&mut self, blocks: Vec<Named>) {
+    fn release(&mut self, blocks: Vec<Finished>) {
         let mut blocks = VecDeque::from(blocks);
-        while let Some((block, alpenglow_id)) = blocks.pop_front() {
-            for name in
-                [Some(block.id), alpenglow_id].into_iter().flatten().map(|id| (block.slot, id))
-            {
-                let children = self.waiting.remove(&name).into_iter().flatten();
-                blocks.extend(
-                    children.map(|(it, id)| (WholeBlock { parent_id: block.id, ..it }, id)),
-                );
-                self.released.insert(name, block.id);
+        while let Some(Finished { block, ids, bytes, .. }) = blocks.pop_front() {
+            match self.held.take(bytes) {
+                _ if block.slot < self.lowest_slot => {}
+                None => self.ask_again(block.slot, ids),
+                Some(joined) => {
+                    if let Some(waiting) = self.waiting.get_mut(&block.slot) {
+                        for mut child in waiting.extract_if(.., |it| it.is_child_of(ids)) {
+                            child.block.parent_id = ids.id;
+                            blocks.push_back(child);
+                        }
+                    }
+                    self.released.entry(block.slot).or_default().push(ids);
+                    self.ready.push_back(joined.fill(block));
+                }
             }
-            self.ready.push_back(block);
+        }
+    }
+
+    /// Asks for a block that has lost its bytes, and at once for all its descendants that have too.
+    fn ask_again(&mut self, slot: u64, ids: Ids) {
+        self.again.push((slot, ids.id));
+        let mut parents = vec![(slot, ids)];
+        while let Some((slot, ids)) = parents.pop() {
+            let Some(waiting) = self.waiting.get_mut(&slot) else { continue };
+            let children = waiting.iter().filter(|it| it.is_child_of(ids));
+            parents.extend(children.map(|it| (it.block.slot, it.ids)));
+            let is_dropped =
+                |it: &mut Finished| it.is_child_of(ids) && self.held.get(it.bytes).is_none();
+            self.again
+                .extend(waiting.extract_if(.., is_dropped).map(|it| (it.block.slot, it.ids.id)));
         }
     }
 
@@ -161,13 +237,19 @@ impl ParentsFirst {
             return;
         }
         self.lowest_slot = slot;
-        self.versions.forget_below(slot);
-        let still_waiting = self.waiting.split_off(&(slot, [0; 32]));
+        self.begun.extract_if(..slot, |_, _| true).for_each(|(_, it)| _ = self.held.take(it));
+        let still_waiting = self.waiting.split_off(&slot);
         let freed = std::mem::replace(&mut self.waiting, still_waiting);
         self.release(freed.into_values().flatten().collect());
-        self.released = self.released.split_off(&(slot, [0; 32]));
+        self.released = self.released.split_off(&slot);
         self.ready.retain(|block| block.slot >= slot);
     }
+}
+
+fn without_bytes(block: &proto::Block) -> Result<WholeBlock, Refusal> {
+    let (id, parent_id) = (block_id(&block.id)?, block_id(&block.parent_id)?);
+    let (slot, parent_slot) = (block.slot, block.parent_slot);
+    Ok(WholeBlock { slot, id, parent_slot, parent_id, ..WholeBlock::default() })
 }
 
 #[cfg(test)]
@@ -186,6 +268,47 @@ mod tests {
         WholeBlock { slot, id, parent_slot, parent_id, ..Default::default() }
     }
 
+    fn give(order: &mut ParentsFirst, block: WholeBlock) {
+        let WholeBlock { slot, id, parent_slot, parent_id, data, .. } = block;
+        let (id, parent_id, bytes) =
+            (id.to_vec().into(), parent_id.to_vec().into(), data.len() as u64);
+        order.take(FollowKind::Range(Range { slot, data, ..Range::default() })).unwrap();
+        let block = Block { slot, id, parent_slot, parent_id, bytes, alpenglow: None };
+        order.take(FollowKind::Block(block)).unwrap();
+    }
+
+    /// Bug 12204. A node gives the parent so before an upgrade, and the child after it.
+    #[test]
+    fn a_parent_without_an_alpenglow_id_is_known_by_its_plain_id() {
+        for (parents_alpenglow_id, blocks) in [(None, 2), (Some([8; 32]), 1)] {
+            let mut order = ParentsFirst::default();
+            for (slot, alpenglow_id, named_parent_id) in
+                [(2, Some([7; 32]), [9; 32]), (1, parents_alpenglow_id, [0; 32])]
+            {
+                let (block, bytes) = (block(slot, slot - 1), order.held.put(Joined::default()));
+                let ids = Ids { id: block.id, alpenglow_id };
+                order.add(Finished { block, ids, named_parent_id, bytes });
+            }
+            assert_eq!(order.ready.len(), blocks);
+        }
+    }
+
+    /// Bugs 11017 and 12503.
+    #[test]
+    fn blocks_past_the_memory_limit_are_asked_for_again_in_one_call() {
+        let mut order = ParentsFirst { held: HeldBytes::with_limit(30), ..Default::default() };
+        let full = |slot| WholeBlock { data: vec![slot as u8; 10].into(), ..block(slot, slot - 1) };
+        (2..=5).for_each(|slot| give(&mut order, full(slot)));
+        assert_eq!(order.take_request(), Some(vec![]));
+        (6..=9).for_each(|slot| give(&mut order, full(slot)));
+        assert_eq!(order.take_request(), None);
+        give(&mut order, full(1));
+        let again = order.take_request().unwrap();
+        assert_eq!(Vec::from_iter(again.iter().map(|it| it.0)), [2, 3, 4, 5, 6, 7]);
+        again.iter().for_each(|it| give(&mut order, full(it.0)));
+        assert_eq!(order.ready, Vec::from_iter((1..=9).map(full)));
+    }
+
     #[test]
     fn each_block_of_a_tree_comes_once_and_after_its_parent() {
         for seed in 0..100 {
@@ -195,7 +318,7 @@ mod tests {
             let mut blocks =
                 Vec::from_iter((10..40).map(|it| block(it, it - random.random_range(1..5))));
             blocks.shuffle(&mut random);
-            blocks.into_iter().for_each(|it| order.add(it, None));
+            blocks.into_iter().for_each(|it| give(&mut order, it));
             let mut given = BTreeSet::new();
             for block in order.ready {
                 assert!(block.parent_slot < 10 || given.contains(&block.parent_slot));
@@ -209,7 +332,7 @@ mod tests {
     fn a_block_waits_for_the_version_that_it_names_until_that_is_forgotten() {
         let mut order = ParentsFirst::default();
         let orphan = WholeBlock { parent_id: [9; 32], ..block(3, 2) };
-        [block(2, 0), orphan, block(5, 3)].into_iter().for_each(|it| order.add(it, None));
+        [block(2, 0), orphan, block(5, 3)].into_iter().for_each(|it| give(&mut order, it));
         assert_eq!(order.ready, [block(2, 0)]);
         order.forget_below(4);
         assert_eq!(order.ready, [block(5, 3)]);

@@ -1,12 +1,15 @@
 //! A `Follow` call that outlives connections. It keeps the list of what it has given.
 
 use bytes::{Bytes, BytesMut};
-use keelway_proto::{FollowBatch, FollowRequest, Inventory, MOST_ENTRIES, encode_message};
+use keelway_proto::{
+    BlockName, FollowBatch, FollowRequest, Inventory, MOST_ENTRIES, ReadMark, encode_message,
+};
 
 use crate::node_stream::{Call, NodeStream};
 use crate::{Client, Error};
 
 /// A new call ends the node's searches for ancestors, so one is made only to drop this many entries.
+/// It also sends the whole list, so it must drop a quarter as many as that has.
 const MOST_FORGOTTEN: usize = 256;
 
 /// Every block from a slot on, and their ancestors, each exactly once.
@@ -21,7 +24,8 @@ struct Following {
     has: Inventory,
     /// The entries that the node still keeps for this call, though they are below the lowest slot.
     forgotten: usize,
-    /// The node has sent something below the lowest slot, and may be fetching more of it.
+    /// The node's copy of the list is wrong. For example, it has sent something below the lowest slot, and
+    /// may be fetching more of it.
     is_outdated: bool,
 }
 
@@ -69,11 +73,24 @@ impl Follower {
         *forgotten += before - has.entries();
     }
 
+    /// Makes a new call, in which these blocks come again, and everything comes oldest first until it has caught up.
+    pub(crate) fn ask_oldest_first(&mut self, again: impl IntoIterator<Item = BlockName>) {
+        let Following { has, is_outdated, .. } = &mut self.stream.call;
+        again.into_iter().for_each(|block| has.forget_block(block));
+        has.note_read_to(Some(ReadMark { slow: true, ..has.read_to().unwrap_or_default() }));
+        *is_outdated = true;
+    }
+
+    /// Its first node is the one in use.
+    pub(crate) fn client(&self) -> &Client {
+        &self.stream.client
+    }
+
     /// The next events. The first batch of a connection may be empty.
     pub async fn next_batch(&mut self) -> Result<FollowBatch, Error> {
         let Following { has, forgotten, is_outdated, .. } = &mut self.stream.call;
         let room = MOST_ENTRIES.saturating_sub(has.entries());
-        if *is_outdated || *forgotten > room.min(MOST_FORGOTTEN) {
+        if *is_outdated || *forgotten > room.min(MOST_FORGOTTEN.max(has.entries() / 4)) {
             (*forgotten, *is_outdated) = (0, false);
             self.stream.call_again();
         }
@@ -95,6 +112,12 @@ impl Call for Following {
 
     fn is_heartbeat(batch: &FollowBatch) -> bool {
         !batch.log_stalled
+    }
+
+    /// The node's copy of the list also has what was forgotten here during the call.
+    fn is_cured_by_new_request(&self, error: &Error) -> bool {
+        matches!(error, Error::Refused(why) if *why == Inventory::too_long())
+            && self.has.entries() <= MOST_ENTRIES
     }
 
     fn take(&mut self, batch: &mut FollowBatch) -> Result<bool, Error> {

@@ -10,6 +10,7 @@ use std::process::{Command, Stdio};
 
 use bytes::Bytes;
 use consumer::Consumer;
+use keelway_client::rootless::RootlessFollower;
 use keelway_client::{Error, FollowKind, Follower, Inventory, proto};
 use keelway_fragment::{BlockEncoder, BlockPlan, EncodedSet, Keypair, Schedule, Shape};
 use proto::{BlockName, MOST_ENTRIES};
@@ -135,6 +136,35 @@ async fn the_client_calls_again_as_its_root_moves_and_fails_if_its_list_outgrows
         }
     };
     assert!(matches!(error, Error::Refused(why) if why == Inventory::too_long()));
+}
+
+/// Bug 11039.
+#[tokio::test]
+async fn the_commands_follower_asks_for_the_holes_that_it_passes_and_names_those_it_gives_up() {
+    let folder = folder_with_schedule();
+    let node = Node::start(folder.path(), "node", own_address(6), 300, "--window-behind 20").await;
+    let mut has = Inventory::from_slot(270);
+    for slot in [275].into_iter().chain(301..).take(MOST_ENTRIES) {
+        let (id, parent_id) = (vec![1; 32].into(), vec![0; 32].into());
+        let block = proto::Block { slot, id, parent_id, ..proto::Block::default() };
+        has.note(&FollowKind::Block(block)).unwrap();
+    }
+    let (report, mut reports) = tokio::sync::mpsc::unbounded_channel();
+    let mut chain = RootlessFollower::new(node.client.follow(has), move |it| _ = report.send(it));
+    assert_eq!(chain.next_batch().await.unwrap().from_slot, 270);
+    let (late, mut consumer) = (block(290, NO_PARENT, 0), Consumer::default());
+    submit(&node, &late.sets).await;
+    let reading = async {
+        loop {
+            consumer.take(chain.next_batch().await.unwrap().events);
+        }
+    };
+    let given_up = tokio::select! {
+        report = tokio::time::timeout(PATIENCE, reports.recv()) => report.unwrap().unwrap(),
+        () = reading => unreachable!(),
+    };
+    assert_eq!(given_up, "giving up on slots without a block: 270 to 274, 276 to 279");
+    assert_eq!(consumer.blocks[&late.name].1, late.bytes);
 }
 
 fn json_lines(out: impl Read) -> impl Iterator<Item = Value> {

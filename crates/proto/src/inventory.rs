@@ -131,6 +131,13 @@ impl Inventory {
         Ok(())
     }
 
+    /// Takes a whole block off the list, so that the next call gives it again.
+    pub fn forget_block(&mut self, (slot, id): BlockName) {
+        self.blocks.remove(&(slot, id));
+        let of_slot = (slot, [0; 32])..=(slot, [u8::MAX; 32]);
+        self.alpenglow_ids.extract_if(of_slot, |_, it| *it == id).for_each(drop);
+    }
+
     /// How many entries its request has.
     pub fn entries(&self) -> usize {
         self.blocks.len() + self.begun.len() + self.conflicts.len()

@@ -7,9 +7,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full};
 use hyper::{Request, Response};
-use keelway_proto::{
-    LARGEST_MESSAGE_BYTES, MOST_TIME_PER_BYTE, PREFIX_BYTES, Refusal, keelway_server,
-};
+use keelway_proto::{MOST_TIME_PER_BYTE, PREFIX_BYTES, Refusal, keelway_server};
 use tokio::time::{Instant, timeout_at};
 use tonic::body::Body;
 use tonic::service::Routes;
@@ -20,13 +18,12 @@ use crate::calls::produce::Unread;
 use crate::consumers::frames::Opened;
 use crate::limits::client::Caller;
 use crate::limits::fetches::Fetches;
-use crate::limits::memory::{BULK_BYTE, CALL, decoded_list_bytes, method_bytes};
+use crate::limits::memory::{BULK_BYTE, CALL, decoded_list_bytes, largest_request, method_bytes};
 use crate::limits::quota::{Permit, Quota};
 use crate::limits::seats::OpenCall;
 use crate::transport::connection::holding;
 use crate::transport::request_body::{Failure, REQUEST_TIME, RequestBody};
 
-const LARGEST_REQUEST_BYTES: usize = PREFIX_BYTES + LARGEST_MESSAGE_BYTES;
 /// For the requests that are being read or worked on.
 const MOST_REQUEST_BYTES: usize = 16 << 20;
 /// Not charged, so that large requests can't crowd out `SetTip`. It is all that the stock services get.
@@ -39,7 +36,7 @@ pub(crate) type Answer = BoxFuture<'static, Result<Response<Body>, Refusal>>;
 pub(crate) struct Undecoded(pub Bytes);
 
 /// What a `Follow` request takes until it has become the call's own list. The call gives it back before it pays for
-/// that list, which costs no less. So any list that a call could grow to can also open one.
+/// that list, so that the two never count together.
 #[derive(Clone)]
 pub(crate) struct ListedBytes {
     _permit: Arc<Permit>,
@@ -103,7 +100,7 @@ impl Admission {
             head.extensions.insert(Unread::new(body));
             (Body::empty(), method_bytes(method, &[]))
         } else if is_keelway {
-            let mut whole = read_whole(body, &mut bytes).await?;
+            let mut whole = read_whole(body, largest_request(method), &mut bytes).await?;
             let more_bytes = method_bytes(method, whole.get(PREFIX_BYTES..).unwrap_or_default());
             if method == "Follow" {
                 let decoded = decoded_list_bytes(whole.get(PREFIX_BYTES..).unwrap_or_default())?;
@@ -164,7 +161,11 @@ fn is_one_plain_message(mut body: &[u8]) -> bool {
 }
 
 /// Reads on after a refusal, since a client that is cut off while it sends may never see the answer.
-async fn read_whole(body: RequestBody, permit: &mut Permit) -> Result<Bytes, Refusal> {
+async fn read_whole(
+    body: RequestBody,
+    largest: usize,
+    permit: &mut Permit,
+) -> Result<Bytes, Refusal> {
     let (mut body, mut whole) = (pin!(body), Ok(BytesMut::new()));
     let late = |_| Refusal::Busy(format!("the request fell {REQUEST_TIME:?} behind 32 kbit/s"));
     let mut deadline = Instant::now() + REQUEST_TIME;
@@ -173,7 +174,7 @@ async fn read_whole(body: RequestBody, permit: &mut Permit) -> Result<Bytes, Ref
         if let (Ok(so_far), Some(data)) = (&mut whole, frame.data_ref()) {
             let earned = MOST_TIME_PER_BYTE * data.len() as u32;
             deadline = (deadline + earned).min(Instant::now() + REQUEST_TIME);
-            whole = append(so_far, data, permit).map(|()| std::mem::take(so_far));
+            whole = append(so_far, data, largest, permit).map(|()| std::mem::take(so_far));
         }
     }
     whole.map(BytesMut::freeze)
@@ -181,16 +182,22 @@ async fn read_whole(body: RequestBody, permit: &mut Permit) -> Result<Bytes, Ref
 
 /// Takes room for the whole message as soon as its prefix has come, so that of several that
 /// compete, some are sure to finish.
-fn append(so_far: &mut BytesMut, data: &[u8], permit: &mut Permit) -> Result<(), Refusal> {
+fn append(
+    so_far: &mut BytesMut,
+    data: &[u8],
+    largest: usize,
+    permit: &mut Permit,
+) -> Result<(), Refusal> {
     so_far.extend_from_slice(data);
     let stated = so_far.get(1..PREFIX_BYTES).map_or(0, |mut length| length.get_u32() as usize);
     let bytes = so_far.len().max(PREFIX_BYTES + stated);
     if bytes > PREFIX_BYTES + stated {
         // The library would decode a second message before it refused it, and nothing has counted that one.
         return Err(Refusal::Invalid("a request holds one message, and this has more".into()));
-    } else if bytes > LARGEST_REQUEST_BYTES {
+    } else if bytes > PREFIX_BYTES + largest {
+        let mib = largest as f64 / f64::from(1 << 20);
         return Err(Refusal::Invalid(format!(
-            "a request holds at most 4 MiB, and this has {bytes} bytes; send fewer fragments in each"
+            "a request holds at most {mib} MiB, and this has {bytes} bytes; send less in each"
         )));
     }
     permit.grow_to(bytes.saturating_sub(SMALL_REQUEST_BYTES))?;

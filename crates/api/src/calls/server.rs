@@ -126,14 +126,14 @@ pub(crate) async fn serve_routes<B: Backend>(
             .register_encoded_file_descriptor_set(keelway_proto::DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let routes = Routes::new(keelway_server::KeelwayServer::new(Service::new(
-        backend.clone(),
-        feed.clone(),
-    )))
-    .add_service(health_service)
-    .add_service(reflection().build_v1().map_err(io::Error::other)?)
-    // The only version that some stock clients speak.
-    .add_service(reflection().build_v1alpha().map_err(io::Error::other)?);
+    // Admission holds each method to its own limit.
+    let service = keelway_server::KeelwayServer::new(Service::new(backend.clone(), feed.clone()))
+        .max_decoding_message_size(memory::LARGEST_LIST_BYTES);
+    let routes = Routes::new(service)
+        .add_service(health_service)
+        .add_service(reflection().build_v1().map_err(io::Error::other)?)
+        // The only version that some stock clients speak.
+        .add_service(reflection().build_v1alpha().map_err(io::Error::other)?);
     let open = GracefulShutdown::new();
     tokio::select! {
         // Health is set before the first call is taken.

@@ -4,7 +4,9 @@
 use std::sync::Arc;
 
 use bytes::Buf;
-use keelway_proto::{MOST_ENTRIES, MOST_FRAGMENTS, MOST_VALIDATORS, Refusal};
+use keelway_proto::{
+    LARGEST_MESSAGE_BYTES, MOST_ENTRIES, MOST_FRAGMENTS, MOST_VALIDATORS, Refusal,
+};
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 
 use crate::limits::quota::{Quota, Weight};
@@ -46,6 +48,8 @@ const LISTED_FRAGMENT_BYTES: usize = 128;
 const VALIDATOR_BYTES: usize = 128;
 /// An entry of a `Follow` request once it is decoded. The call itself pays for what it keeps of it.
 const LISTED_ENTRY_BYTES: usize = 96;
+/// Holds any list that a call can grow to. The largest entry, the event of an Alpenglow block, takes 181 bytes.
+pub(crate) const LARGEST_LIST_BYTES: usize = MOST_ENTRIES * 184;
 
 const COUNTED: &str = "bytes of memory, as `memory-limit` allows";
 
@@ -97,6 +101,11 @@ pub(crate) fn method_bytes(method: &str, message: &[u8]) -> Result<usize, Refusa
         }
         _ => 0,
     })
+}
+
+/// The largest request message that a method takes.
+pub(crate) fn largest_request(method: &str) -> usize {
+    if method == "Follow" { LARGEST_LIST_BYTES } else { LARGEST_MESSAGE_BYTES }
 }
 
 /// What decoding a `Follow` request takes.

@@ -134,16 +134,19 @@ async fn a_follower_of_either_role_can_resume_with_the_longest_list() {
     let (_folder, socket, _) = socket();
     let running = Running::ready(&socket, &TestNode::new(ROOMY_BYTES));
     let ports = Ports::beside(&running);
-    let first = 400_000_000;
+    // Bug 12105. No entry is longer than these.
+    let first = u64::MAX - proto::MOST_ENTRIES as u64;
     let blocks = (first..first + proto::MOST_ENTRIES as u64).map(|slot| {
         let id = Bytes::from_static(&[7; 32]);
+        let alpenglow =
+            proto::Alpenglow { id: id.clone(), parent_id: id.clone(), void_bytes: u32::MAX };
         proto::Block {
             slot,
             id: id.clone(),
             parent_slot: slot - 1,
             parent_id: id,
-            bytes: 1 << 25,
-            alpenglow: None,
+            bytes: u64::MAX,
+            alpenglow: Some(alpenglow),
         }
     });
     let list = proto::FollowRequest {

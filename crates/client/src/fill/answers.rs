@@ -13,7 +13,7 @@ use super::{Fill, MOST_FETCHES};
 use crate::Error;
 
 /// As much of a root as the node's cursors keep.
-const ROOT_PREFIX_BYTES: usize = 20;
+pub(crate) const ROOT_PREFIX_BYTES: usize = 20;
 
 impl Fill {
     /// Takes what the running History call gave next. `None` or an error ends that call.
@@ -301,7 +301,7 @@ fn parent_of(block: &Block) -> Option<u64> {
 }
 
 /// The `range` events that the stream would have had.
-fn ranges_of(fetched: FetchedBlock) -> impl Iterator<Item = Range> {
+pub(crate) fn ranges_of(fetched: FetchedBlock) -> impl Iterator<Item = Range> {
     let FetchedBlock { block, batch_ends, sets, pieces, .. } = fetched;
     let (mut data, mut batch_ends) = (Bytes::from(pieces.concat()), batch_ends.into_iter());
     let (mut start, mut offset, mut chained_root) = (0, 0, block.parent_id.clone());

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 use super::Fill;
 use crate::{Client, Error, History};
 
-type HistoryCall = BoxStream<'static, Result<HistoryItem, Error>>;
+pub(crate) type HistoryCall = BoxStream<'static, Result<HistoryItem, Error>>;
 type FetchCall = BoxFuture<'static, Result<FetchedBlock, Error>>;
 
 /// A fill and the calls that are running for it. They go on only while [`Self::work`] is awaited.
@@ -102,7 +102,7 @@ async fn if_any<T>(future: Option<impl Future<Output = T>>) -> T {
     }
 }
 
-fn history(client: Client, request: HistoryRequest) -> HistoryCall {
+pub(crate) fn history(client: Client, request: HistoryRequest) -> HistoryCall {
     let next = async |mut history: History| Ok(history.next().await?.zip(Some(history)));
     let call = async move { client.history_of(request).await };
     call.map_ok(move |history| stream::try_unfold(history, next)).try_flatten_stream().boxed()

@@ -16,7 +16,7 @@
 //!
 //! Timers decide only when to ask, and whether a block comes before or after its slot's ending.
 
-mod answers;
+pub(crate) mod answers;
 mod by_seat;
 mod bypass;
 pub(crate) mod calls;

@@ -279,7 +279,7 @@ impl Following {
 
     /// Returns whether it reached the end of the log.
     fn read_news(&mut self, log: &LogReader, now: Duration) -> Result<bool, Fault> {
-        self.pace.update(self.backlog.has_work(), now);
+        self.pace.update(self.backlog.has_work(), self.gate.has().entries(), now);
         let before = self.gate.event_bytes();
         let is_at_end = self.read_records(log, now);
         let bytes = self.gate.event_bytes() - before;

@@ -4,12 +4,19 @@
 //! its turns too. A follower that has no time left for the backlog would collect blocks that it can't
 //! use while the log trims their ancestors, so it gets everything oldest first until it has caught up.
 //!
+//! So does one whose list is half full. Each new block stays on that list until the root has passed
+//! the backlog, and a call whose list is full ends.
+//!
 //! This decides only the order. No block is left out in either order.
 
 use std::time::Duration;
 
+use keelway_proto::MOST_ENTRIES;
+
 /// The follower is judged over this long, so that a burst of new ranges does not make it slow.
 const PERIOD: Duration = Duration::from_secs(1);
+/// New blocks may take this much of the list. The rest is for the old ones that the root has yet to pass.
+const CROWDED_ENTRIES: usize = MOST_ENTRIES / 2;
 
 #[derive(Default)]
 pub(super) struct Pace {
@@ -59,11 +66,13 @@ impl Pace {
         self.reading_since = is_reading.then_some(now);
     }
 
-    /// Call it before each read of new records.
-    pub fn update(&mut self, has_backlog: bool, now: Duration) {
+    /// Call it before each read of new records, with the length of the follower's list.
+    pub fn update(&mut self, has_backlog: bool, entries: usize, now: Duration) {
         let elapsed = now.saturating_sub(self.period_began);
         if !has_backlog {
             self.begin_period(false, now);
+        } else if entries >= CROWDED_ENTRIES {
+            self.begin_period(true, now);
         } else if elapsed >= PERIOD {
             // If the disk is what holds the backlog up, new ranges take nothing from it.
             let is_disk_bound = self.disk_time_until(now) >= elapsed * 9 / 10;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelway_log::Options;
-use keelway_proto::{BlockName, FollowBatch, FollowKind};
+use keelway_proto::{BlockName, FollowBatch, FollowKind, MOST_ENTRIES};
 use keelway_stream::archive::Archive;
 use keelway_stream::follow::{Following, OldRead};
 use keelway_stream::{IfTooOld, Kind, Polled, Previews, Start, Subscription};
@@ -274,6 +274,23 @@ fn a_faster_follower_gets_new_ranges_first_even_from_the_start_of_a_full_log() {
         run.grow(20, share);
         assert_eq!(run.late_steps, 0, "{behind} behind");
         assert_eq!(run.unbroken_blocks(), run.chain.len());
+    }
+}
+
+/// Bugs 12104 and 12105.
+#[test]
+fn a_faster_follower_gets_old_blocks_first_once_its_list_is_half_full() {
+    for disk_time in [Duration::ZERO, 10 * SET_TIME] {
+        let mut run = Run { disk_time, call: None, ..Run::behind(10) };
+        for slot in (1000..).take(MOST_ENTRIES / 2) {
+            let block = crate::gate::block((slot, [1; 32]), (0, [0; 32]));
+            run.consumer.list.note(&FollowKind::Block(block)).unwrap();
+        }
+        for _ in 0..10 {
+            run.grow(1, 3.0);
+            assert_eq!(run.unbroken_blocks(), run.consumer.blocks.len());
+        }
+        run.assert_gets_all();
     }
 }
 

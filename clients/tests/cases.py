@@ -173,6 +173,23 @@ def gives_parents_first_with_no_memory_for_children(rig: Rig) -> None:
 
 
 @case
+def asks_at_once_for_all_that_it_has_dropped(rig: Rig) -> None:
+    """Bug 12503. A call for each block would be slower than the chain."""
+    scratch, node = rig.node("scratch").start(), rig.node("node").start(tip=50)
+    chain = [scratch.lead(1, None, b"1")]
+    for slot in range(2, 50):
+        chain.append(node.lead(slot, chain[-1], batch(slot, 100)))
+    last = node.lead(50, UNWANTED, b"last")
+    with node.relay() as (socket, requests):
+        follower = rig.drive("blocks", [socket], from_=1, memory_limit=1)
+        expect_whole(follower, last, b"last")
+        expect_whole(follower, node.lead(1, None, b"1"), b"1")
+        for block in chain[1:]:
+            expect_whole(follower, block, batch(block.slot, 100))
+    assert len(requests) < 10, len(requests)
+
+
+@case
 def takes_slot_zero_for_a_first_block_whatever_parent_it_names(rig: Rig) -> None:
     """Bug 12502."""
     node = rig.node("node").start()

@@ -1,0 +1,13 @@
+# 12503: past its memory limit, `Blocks` never catches up
+
+Status: fixed
+
+Found by a model testing the clients.
+
+**How it showed.** A validator started 20 s behind, on a link of 1.5 times the chain's rate, with room for 26 blocks. TypeScript fell further behind for ever, and Python stayed 75 to 110 blocks behind.
+
+**Cause.** New blocks came first, lost their bytes for want of a parent, and stayed on the list. Each was then asked for in a call of its own, so the node never saw a backlog, and every block crossed the link twice.
+
+**Fix.** The first drop makes a new call that asks for everything oldest first. When a dropped block's turn comes, all its dropped descendants are asked for in the same call. Other dropped blocks stay listed, so a liar's orphans are not downloaded again, and cause at most one more call for each such turn.
+
+**Tests.** `blocks_past_the_memory_limit_are_asked_for_again_in_one_call`, and `asks_at_once_for_all_that_it_has_dropped` for each client.

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 
 use crate::merkle::{Node, cut, hash_pairs};
-use crate::{Root, WholeSet};
+use crate::{Fragment, Root, WholeSet, offset};
 
 /// Twice what Solana allows. A block with more sets is taken for one without markers.
 pub const MOST_SETS: usize = 2048;
@@ -55,6 +55,20 @@ impl Marker {
             Self::UpdateParent(parent) => (UPDATE_PARENT, parent),
         };
         [&MARKER_START[..], &kind, &slot.to_le_bytes(), &id].concat()
+    }
+}
+
+/// Whether this fragment of a block's first set could be of one that holds only a header, as Agave makes it.
+pub fn may_be_of_header_set(fragment: Fragment<'_>) -> bool {
+    const HEADER_BYTES: usize = MARKER_START.len() + HEADER.len() + size_of::<Parent>();
+    match (fragment.is_data(), fragment.position()) {
+        (true, 0) => matches!(Marker::parse(fragment.payload()), Some(Marker::Header(_))),
+        (true, _) => fragment.payload().is_empty(),
+        // The code is linear, so parity is zero wherever all data is.
+        (false, _) => {
+            let past_header = offset::PAYLOAD - offset::VARIANT + HEADER_BYTES;
+            fragment.shard()[past_header..].iter().all(|&byte| byte == 0)
+        }
     }
 }
 

@@ -62,7 +62,7 @@ impl Ledger {
     /// Whether its slot's present leader signed it.
     pub(crate) fn is_signed(&self, arrival: &Arrival) -> bool {
         self.leader_to_check(arrival.slot()).is_none_or(|leader| match arrival {
-            Arrival::RivalOfTorn(_) => true,
+            Arrival::RivalOfTorn(_) | Arrival::Remade(_) => true,
             Arrival::Set { set, .. } => set.root_is_signed_by(&leader),
             Arrival::OldFragment(fragment) => is_signed(fragment, &leader),
             Arrival::Proof(proof) => {

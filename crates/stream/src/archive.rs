@@ -11,6 +11,7 @@ mod audit;
 mod late;
 mod lists;
 mod look_up;
+mod names;
 mod row;
 mod set_reader;
 mod signed;
@@ -376,7 +377,7 @@ impl Archive {
         indices: u32,
     ) -> Result<impl Iterator<Item = Result<WholeSet, LedgerError>>, LedgerError> {
         let mut earlier = self.leaders_sets(slot)?;
-        let held = match self.reader.rules() {
+        let held = match self.rules_of(slot) {
             Rules::Keelway => Holdings::default(),
             Rules::Solana => self.look_up(slot, |version| Some(version.holdings()))?,
         };

@@ -11,7 +11,7 @@ use keelway_fragment::Schedule;
 use keelway_sequencer::Sequencer;
 use keelway_types::{Block, Event, Now, Record};
 
-use super::descent::Descent;
+use super::descent::{Descent, Named};
 
 /// Enough for 256 turns.
 pub const SLOTS_REMEMBERED: usize = 1024;
@@ -21,7 +21,7 @@ const MOST_LEADERS_NAMED: usize = 8;
 pub const WAIT_PAST_SLOT: Duration = Duration::from_millis(400);
 
 /// A block and its parent.
-type Link = (Block, Block);
+type Link = (Named, Named);
 
 /// How one slot went.
 #[derive(Clone, Copy, Default)]
@@ -70,8 +70,8 @@ impl Chain {
         };
         self.descent.seats = sequencer.window().map_or(self.descent.seats, |window| window.seats);
         match event {
-            Event::Block { slot, id, parent_slot, parent_id, .. } => {
-                let link = (Block::new(slot, &id), Block::parent(parent_slot, &parent_id));
+            Event::Block { slot, id, parent_slot, parent_id, alpenglow, .. } => {
+                let link = Named::link((slot, id), (parent_slot, parent_id), alpenglow);
                 self.note_block(link, sequencer.is_block_torn(slot));
                 let wait = sequencer.first_heard(slot).map(|at| now.monotonic.saturating_sub(at));
                 let is_repaired = self.outcomes.get(&slot).is_some_and(|it| it.is_repaired);
@@ -79,10 +79,12 @@ impl Chain {
                 let wait = wait.unwrap_or_default();
                 self.note_outcome(slot, |it| (it.has_block, it.wait) = (true, wait));
             }
-            Event::Late { slot, id, parent_slot, parent_id, .. } => {
-                self.descent
-                    .note_block(Block::new(slot, &id), Block::parent(parent_slot, &parent_id));
-                self.torn.retain(|(block, _)| block.slot != slot);
+            Event::Late { slot, id, parent_slot, parent_id, alpenglow } => {
+                self.note_block(
+                    Named::link((slot, id), (parent_slot, parent_id), alpenglow),
+                    false,
+                );
+                self.torn.retain(|(block, _)| block.usual.slot != slot);
                 self.late_blocks += 1;
                 self.note_outcome(slot, |it| (it.has_block, it.is_repaired) = (true, true));
             }
@@ -157,7 +159,8 @@ impl Chain {
 
     /// Call it once for all the records of a commit, since it visits every owed slot.
     pub fn review(&mut self, sequencer: &Sequencer) {
-        let whole = self.torn.extract_if(.., |(block, _)| !sequencer.is_block_torn(block.slot));
+        let whole =
+            self.torn.extract_if(.., |(block, _)| !sequencer.is_block_torn(block.usual.slot));
         whole.for_each(|(block, parent)| self.descent.note_block(block, parent));
         let is_lacking =
             |it: &Block| sequencer.lacks_block(it.slot) || self.descent.has_rival_of(*it);

@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::iter::successors;
 
+use keelway_fragment::Root;
+use keelway_fragment::alpenglow::Alpenglow;
 use keelway_types::{Block, Seat, Seats};
 
 /// About half an hour of one seat's blocks. A late block further back than that is taken to close every hole.
@@ -27,29 +29,66 @@ pub struct Descent {
     pub seats: Seats,
 }
 
+/// A block by its usual id and by its Alpenglow id. In a link to a parent that has both, the usual id is only a guess.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Named {
+    pub usual: Block,
+    alpenglow: Option<Block>,
+}
+
+impl Named {
+    /// A block and its parent, from the fields of its event.
+    pub fn link(block: (u64, Root), parent: (u64, Root), ids: Option<Alpenglow>) -> (Self, Self) {
+        let alpenglow =
+            ids.map(|it| (Block::new(block.0, &it.id), Block::parent(parent.0, &it.parent_id)));
+        let (own, parents) = alpenglow.unzip();
+        (
+            Self { usual: Block::new(block.0, &block.1), alpenglow: own },
+            Self { usual: Block::parent(parent.0, &parent.1), alpenglow: parents },
+        )
+    }
+
+    /// Whether this link leads to that block. The guess counts only for a block that was logged without an Alpenglow id.
+    fn names(self, block: Self) -> bool {
+        let is = |link: Block, block: Block| link == block || link == Block::in_slot(block.slot);
+        match (self.alpenglow, block.alpenglow) {
+            (Some(link), Some(id)) => is(link, id),
+            (link, _) => link.into_iter().chain([self.usual]).any(|link| is(link, block.usual)),
+        }
+    }
+}
+
+impl From<Block> for Named {
+    fn from(usual: Block) -> Self {
+        Self { usual, alpenglow: None }
+    }
+}
+
 struct Logged {
-    block: Block,
+    block: Named,
     /// The nearest ancestor that is not known to be logged. `None` if all are, back to slot 0.
-    end: Option<Block>,
+    end: Option<Named>,
 }
 
 impl Descent {
     /// Blocks may come in any order.
-    pub fn note_block(&mut self, block: Block, parent: Block) {
-        let lowest = self.lowest_slots.entry(self.seats.of(block.slot)).or_insert(block.slot);
-        *lowest = block.slot.min(*lowest);
-        let parent = Some(parent).filter(|parent| parent.slot < block.slot);
-        let end = parent.and_then(|parent| match self.blocks.get(&parent.slot) {
-            Some(logged) if names(parent, logged.block) => logged.end,
+    pub fn note_block(&mut self, block: impl Into<Named>, parent: impl Into<Named>) {
+        let block = block.into();
+        let slot = block.usual.slot;
+        let lowest = self.lowest_slots.entry(self.seats.of(slot)).or_insert(slot);
+        *lowest = slot.min(*lowest);
+        let parent = Some(parent.into()).filter(|parent| parent.usual.slot < slot);
+        let end = parent.and_then(|parent| match self.blocks.get(&parent.usual.slot) {
+            Some(logged) if parent.names(logged.block) => logged.end,
             _ => Some(parent),
         });
         let descendants = self
             .blocks
-            .range_mut(block.slot..)
-            .filter(|(_, it)| it.end.is_some_and(|end| names(end, block)));
+            .range_mut(slot..)
+            .filter(|(_, it)| it.end.is_some_and(|end| end.names(block)));
         descendants.for_each(|(_, it)| it.end = end);
-        self.blocks.insert(block.slot, Logged { block, end });
-        if self.blocks.len() as u64 > most_blocks(self.seats.at(block.slot)) {
+        self.blocks.insert(slot, Logged { block, end });
+        if self.blocks.len() as u64 > most_blocks(self.seats.at(slot)) {
             self.blocks.pop_first();
         }
     }
@@ -60,7 +99,7 @@ impl Descent {
         let mut lines = BTreeMap::<_, Vec<_>>::new();
         let most = NEWEST_BLOCKS * self.seats.at(newest) as usize;
         for (&slot, logged) in self.blocks.range(..=last).rev().take(most) {
-            lines.entry(self.seats.of(slot)).or_default().push(logged.end);
+            lines.entry(self.seats.of(slot)).or_default().push(logged.end.map(|it| it.usual));
         }
         lines
             .into_values()
@@ -82,7 +121,7 @@ impl Descent {
         let below = |end: &Block| {
             self.has_rival_of(*end).then_some(())?;
             let common = self.common_ends(end.slot.checked_sub(1)?).find(is_missing);
-            common.or(self.blocks.get(&end.slot)?.end.filter(is_missing))
+            common.or(self.blocks.get(&end.slot)?.end.map(|it| it.usual).filter(is_missing))
         };
         successors(Some(end), below).take(MOST_RIVALS).find(|&it| !self.has_rival_of(it))
     }
@@ -93,20 +132,15 @@ impl Descent {
         !self.lowest_slots.values().any(|&it| it <= slot && seat.may_have_one_of(it..it + 1))
     }
 
-    /// Whether the log has another version of this block.
-    pub fn has_rival_of(&self, block: Block) -> bool {
-        self.blocks.get(&block.slot).is_some_and(|logged| !names(block, logged.block))
+    /// Whether the log has another version of this block, at which some descent ends.
+    pub fn has_rival_of(&self, end: Block) -> bool {
+        self.blocks.contains_key(&end.slot)
     }
 }
 
 /// How many of the newest blocks are kept.
 pub fn most_blocks(seats: u64) -> u64 {
     (MOST_ROUNDS * seats).min(MOST_BLOCKS)
-}
-
-/// Whether a link to `parent` leads to this block.
-fn names(parent: Block, block: Block) -> bool {
-    parent == block || parent == Block::in_slot(block.slot)
 }
 
 #[cfg(test)]

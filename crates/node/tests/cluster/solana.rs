@@ -341,3 +341,116 @@ async fn an_observer_takes_its_upstreams_rules_and_is_unready_until_it_has_them(
     let fetched = rig.nodes[&1].fetch_block(TIP - 5, moved.block.id()).await.unwrap();
     assert_eq!(fetched.block.alpenglow, None);
 }
+
+/// What a follower gets of one slot, but for ranges that void nothing.
+fn outline(events: &[FollowKind], slot: u64) -> Vec<String> {
+    let word = |event: &FollowKind| match event {
+        FollowKind::Range(range) => range.voids_earlier.then(|| "voids".into()),
+        FollowKind::Block(block) => Some(format!("block {}", block.alpenglow.is_some())),
+        FollowKind::Conflict(conflict) => Some(conflict.kind.clone()),
+        _ => None,
+    };
+    events.iter().filter(|it| it.slot() == Some(slot)).filter_map(word).collect()
+}
+
+fn block_in(events: &[FollowKind], slot: u64) -> &proto::Block {
+    let of_slot = |event| match event {
+        &FollowKind::Block(ref block) if block.slot == slot => Some(block),
+        _ => None,
+    };
+    events.iter().rev().find_map(of_slot).expect("its block")
+}
+
+fn part_of(led: &Led, sets: std::ops::Range<usize>) -> Block {
+    Block { slot: led.block.slot, bytes: Vec::new(), sets: led.block.sets[sets].to_vec() }
+}
+
+/// Bug 12204.
+#[tokio::test]
+async fn blocks_that_were_logged_or_begun_under_other_rules_have_their_ids_and_parents() {
+    for sets_before in [2, 4] {
+        let (mut rig, [base, kept, skipped, moved, child]) = (Rig::new(1), handover(TIP - 8));
+        let begun = part_of(&moved, 0..sets_before);
+        rig.preload(0, &[&base.block, &kept.block, &skipped.block, &begun]).await;
+        rig.settings.rules = Some(Rules::Solana);
+        start_all(&mut rig).await;
+        let node = &rig.nodes[&0];
+        node.submit_fragments(part_of(&moved, sets_before..4).fragments()).await.unwrap();
+        node.submit_fragments(child.block.fragments()).await.unwrap();
+        node.flush().await.unwrap();
+
+        let events = follow_until(node, Inventory::from_slot(TIP - 8), child.block.slot).await;
+        assert_eq!(block_in(&events, TIP - 7).alpenglow.as_ref().unwrap().id[..], kept.id);
+        assert_eq!(outline(&events, moved.block.slot), ["voids", "block true"]);
+        check_moved(block_in(&events, moved.block.slot), &moved, &kept);
+        if sets_before == 2 {
+            // A client that had the parent before the change knows it only by this id.
+            assert_eq!(*block_in(&events, moved.block.slot).parent_id, kept.block.id());
+        }
+    }
+}
+
+/// Bug 12204.
+#[tokio::test]
+async fn a_block_that_solanas_rules_let_in_can_be_fetched_under_keelways() {
+    for sets_before in [3, 4] {
+        let mut rig = solana_rig(1);
+        let quirks = Quirks { breaks_at: &[2], more_sets: 1, ..Quirks::default() };
+        let broken = Led::new(TIP - 3, None, quirks);
+        rig.preload(0, &[&part_of(&broken, 0..sets_before)]).await;
+        rig.settings.rules = Some(Rules::Keelway);
+        start_all(&mut rig).await;
+        let node = &rig.nodes[&0];
+        node.submit_fragments(part_of(&broken, sets_before..4).fragments()).await.unwrap();
+        let events = follow_until(node, Inventory::from_slot(TIP - 3), TIP - 3).await;
+        let given = block_in(&events, TIP - 3);
+        let fetched = node.fetch_block(TIP - 3, given.id[..].try_into().unwrap()).await.unwrap();
+        assert_eq!(&fetched.block, given);
+    }
+}
+
+/// Bug 12205.
+#[tokio::test]
+async fn a_parent_that_comes_after_the_block_whose_marker_names_it_is_not_missing() {
+    let (mut rig, [base, kept, _, moved, child]) = (solana_rig(1), handover(TIP - 12));
+    start_all(&mut rig).await;
+    let mut blocks = vec![base, moved, child];
+    for slot in TIP - 7..TIP - 2 {
+        blocks.push(Led::new(slot, blocks.last(), Quirks::default()));
+    }
+    let node = &rig.nodes[&0];
+    for led in &blocks {
+        node.submit_fragments(led.block.fragments()).await.unwrap();
+    }
+    let missing = || node.status().chain.unwrap().missing_ancestor;
+    until("the parent is missed", || missing() == Some(kept.block.slot)).await;
+    node.submit_fragments(kept.block.fragments()).await.unwrap();
+    until("nothing is missing or owed", || missing().is_none()).await;
+}
+
+/// Bug 12202.
+#[tokio::test]
+async fn a_tower_slots_other_version_accuses_nobody_until_the_chain_goes_on_under_tower() {
+    for goes_on_under_tower in [false, true] {
+        let (mut rig, slot) = (solana_rig(1), TIP - 20);
+        start_all(&mut rig).await;
+        let node = &rig.nodes[&0];
+        let tower = Quirks { lacks_header: true, ..Quirks::default() };
+        let discarded = Led::new(slot, None, tower);
+        node.submit_fragments(discarded.block.fragments()).await.unwrap();
+        let remade = Led::new(slot, None, Quirks { more_sets: 2, ..Quirks::default() });
+        _ = node.submit_fragments(remade.block.fragments()).await;
+        let quirks = Quirks { lacks_header: goes_on_under_tower, ..Quirks::default() };
+        let later = [10, 11].map(|nth| Led::new(slot + nth, None, quirks));
+        for led in &later {
+            node.submit_fragments(led.block.fragments()).await.unwrap();
+            node.flush().await.unwrap();
+        }
+        let events = events_until(node, |it| matches!(it, Kind::Block(it) if it.slot == slot + 11));
+        let conflicts = events
+            .await
+            .into_iter()
+            .filter(|it| matches!(it, Kind::Conflict(it) if it.slot == slot));
+        assert_eq!(conflicts.count(), usize::from(goes_on_under_tower));
+    }
+}

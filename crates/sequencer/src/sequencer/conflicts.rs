@@ -101,6 +101,9 @@ impl Sequencer {
         if is_first && self.disown_if_unsigned(key.slot, turn) {
             return self.close_now(key.slot, AbandonReason::Expired, turn);
         }
+        if self.adds_nothing_to_doubt(kind, key) {
+            return;
+        }
         let Some(slot) = self.slots.get_mut(&key.slot) else { return };
         self.counters.conflicts += 1;
         let first_of_its_kind = !slot.conflicts.contains(&kind);
@@ -119,6 +122,9 @@ impl Sequencer {
             let given = std::mem::replace(&mut fragments, pick_proof(kind, key.slot, &all));
             if fragments.is_empty() && turn.store.torn_slots().contains(key.slot) {
                 return self.park(Unproven { kind, key, other, fragments: given }, turn);
+            }
+            if self.holds_back(kind, key, &all, turn) {
+                return;
             }
         }
         // Every set of a block may break the chain, and consumers still have to read its ranges.

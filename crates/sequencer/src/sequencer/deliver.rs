@@ -155,9 +155,10 @@ impl Sequencer {
     ) -> (usize, usize) {
         let (mut cost, mut data_bytes) = (0, 0);
         let (mut last_set, mut last_read) = (None::<Position>, None::<Position>);
-        if self.backlog.cost_of(slot) > 0 || self.awaits_evidence(slot) {
+        if self.backlog.cost_of(slot) > 0 || self.awaits_evidence(slot) || self.is_in_doubt(slot) {
             return (0, 0);
         }
+        self.name_logged_sets(slot, turn.store);
         for released in 0.. {
             let next = self.slots.get(&slot).and_then(|state| state.next_event(turn.store));
             match next {
@@ -192,10 +193,11 @@ impl Sequencer {
                     self.emit(event, Bytes::new(), turn);
                 }
                 Some(block) => {
-                    let block = self.named(block, self.slots[&slot].naming());
+                    let block = self.named(block, self.slots[&slot].naming(), turn.store);
                     self.emit(block, Bytes::new(), turn);
                     self.counters.blocks += 1;
                     self.check_children(slot, turn);
+                    self.decide_doubts(slot, turn);
                 }
                 None => break,
             }

@@ -30,6 +30,8 @@ use super::{SET_OVERHEAD_BYTES, Sequencer, Store, Turn};
 pub enum Arrival {
     /// The block that follows is another version than the one of which this slot has a torn set.
     RivalOfTorn(u64),
+    /// The block that follows has an Alpenglow header, and this slot's logged first set has none.
+    Remade(u64),
     /// The next set of a whole block. The set at index 0 starts the block.
     Set {
         /// The set, checked against the rest of the block and against the log.
@@ -47,7 +49,7 @@ impl Arrival {
     /// The slot that it is about.
     pub fn slot(&self) -> u64 {
         match self {
-            Self::RivalOfTorn(slot) => *slot,
+            Self::RivalOfTorn(slot) | Self::Remade(slot) => *slot,
             Self::Set { set, .. } => set.key().slot,
             Self::Proof(proof) => proof.key().slot,
             Self::OldFragment(fragment) => fragment.view().slot(),
@@ -73,6 +75,7 @@ impl Sequencer {
             Arrival::RivalOfTorn(slot) => {
                 return self.make_way_for_rival(slot, turn) || self.is_collecting(slot);
             }
+            Arrival::Remade(slot) => return self.make_way_for_remade(slot, turn),
             Arrival::Set { set, logged_at } => return self.take_set(set, logged_at, turn),
             Arrival::Proof(proof) => {
                 proof.under(self.rules).iter().for_each(|it| self.take_proof(it, turn))
@@ -135,6 +138,7 @@ impl Sequencer {
                 self.wants_late(slot) && kind.abandons()
             }
             None if kind == ConflictKind::ChainBreak => false,
+            None if self.may_be_of_switch(proof) => false,
             None if self.wants_late(slot) => true,
             None => self.is_retired(slot) && !self.late.has_conflict(slot),
         };
@@ -225,7 +229,7 @@ impl Sequencer {
             self.end_late(slot, Some(first_segment), turn);
             let late =
                 Event::Late { slot, id: running_root, parent_slot, parent_id, alpenglow: None };
-            let late = self.named(late, Some(&naming));
+            let late = self.named(late, Some(&naming), turn.store);
             let parent_slot = naming.update().map_or(parent_slot, |(_, parent)| parent);
             self.emit(late, self.late_blob(slot, logged_at.unwrap_or(position)), turn);
             if let Some(proof) = chain_break {

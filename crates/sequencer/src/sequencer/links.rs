@@ -57,6 +57,12 @@ impl Sequencer {
         std::mem::take(&mut self.unlinked)
     }
 
+    /// The slots from `first` on that a block descends from and that have not ended, lowest first.
+    pub fn owed_from(&self, first: u64) -> impl Iterator<Item = u64> {
+        let owed = self.ancestry.owed().map(|(slot, _)| slot);
+        owed.filter(move |&slot| slot >= first && !self.ancestry.ended().contains(slot))
+    }
+
     /// It runs for the records that a start reads too, since a stop may have cut their checks short.
     pub(super) fn note_closed_links(&mut self, record: &Record, position: Position) {
         let closing =

@@ -30,6 +30,7 @@ mod room;
 mod roots;
 mod row;
 mod slot;
+mod switch;
 mod torn;
 mod tracked;
 mod unloaded;
@@ -172,8 +173,9 @@ pub struct Sequencer {
     unproven: BTreeMap<u64, torn::Unproven>,
     /// The slot of the last late block, if that came only for a torn set.
     restoring: Option<u64>,
-    /// The slot whose torn block is being replaced by a peer's other version.
+    /// The slot whose torn or discarded block is being replaced by another version.
     replacing: Option<u64>,
+    switch: switch::Switch,
     /// Sets of which the current batch has brought news.
     unsettled: Vec<SetKey>,
     closed: SlotSet,

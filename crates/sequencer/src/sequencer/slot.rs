@@ -88,7 +88,9 @@ pub(super) struct Slot {
     /// The first set's chained root.
     pub parent_id: Root,
     /// Only under Solana's rules.
-    names: Option<Box<Names>>,
+    pub names: Option<Box<Names>>,
+    /// One of its sets was logged under Keelway's rules.
+    pub has_unnamed_set: bool,
     pub alpenglow_id: Option<Root>,
     /// Its first set was logged under Solana's rules, and begins with no Alpenglow header.
     pub lacks_header: bool,
@@ -353,6 +355,7 @@ impl Slot {
                     self.names.get_or_insert_default().note(&set, edges);
                     self.lacks_header |= claim.key.index == 0 && !edges.has_header();
                 }
+                self.has_unnamed_set |= edges.is_none();
                 let row = self.file(&claim.tagged());
                 (row.logged, row.position) = (Logged::Whole, position);
                 self.logged_fragments += u32::from(claim.least_k) + SET_OVERHEAD_FRAGMENTS;

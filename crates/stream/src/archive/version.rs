@@ -157,6 +157,9 @@ pub struct Version {
     parent_id: Option<Root>,
     alpenglow: Option<Box<Alpenglow>>,
     void_below: u32,
+    /// Whether any of its sets was logged with its edges, and any without.
+    has_named_set: bool,
+    has_unnamed_set: bool,
     /// Its ending and its counts, without holes or proofs.
     pub summary: SlotSummary,
     /// Where each of the summary's conflicts is logged.
@@ -182,6 +185,8 @@ impl Version {
             parent_id: None,
             alpenglow: None,
             void_below: 0,
+            has_named_set: false,
+            has_unnamed_set: false,
             summary: SlotSummary::default(),
             proofs: Vec::new(),
             is_late: false,
@@ -218,8 +223,10 @@ impl Version {
         self.note_parent(record);
         self.has_late_sets |= matches!(record, Record::LateSet { logged_at: None, .. });
         match record {
-            Record::Set(LoggedSet { claim, .. })
-            | Record::LateSet { set: LoggedSet { claim, .. }, .. } => {
+            Record::Set(LoggedSet { claim, edges, .. })
+            | Record::LateSet { set: LoggedSet { claim, edges, .. }, .. } => {
+                self.has_named_set |= edges.is_some();
+                self.has_unnamed_set |= edges.is_none();
                 if !self.is_complete() {
                     self.note_claim(claim);
                 }
@@ -251,6 +258,17 @@ impl Version {
             }
             _ => {}
         }
+    }
+
+    /// Whether Solana's rules have judged any of it.
+    pub fn is_by_solanas_rules(&self) -> bool {
+        let has_break = self.proofs.iter().any(|(kind, _)| *kind == ConflictKind::ChainBreak);
+        self.has_named_set || self.alpenglow.is_some() || has_break
+    }
+
+    /// Whether it is a block of which only the bytes can tell whether it has markers.
+    pub fn may_hide_markers(&self) -> bool {
+        self.is_complete() && self.has_unnamed_set && self.alpenglow.is_none()
     }
 
     /// Keeps the first of each kind.

@@ -473,7 +473,7 @@ impl Backlog {
             self.add_current(slot);
             return Ok(None);
         }
-        Version::logged(&self.archive, gate, slot, &held, sets, None)
+        Version::logged(&self.archive, gate, slot, &self.archive.named(slot, held)?, sets, None)
     }
 
     fn abandon(&mut self, slot: u64, reason: AbandonReason, gate: &mut Gate) -> Option<Version> {

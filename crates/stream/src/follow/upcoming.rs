@@ -98,6 +98,7 @@ impl LookUp {
             let is_usual = |it: &Holdings| it.block_id().is_some() && it.proof_kinds.is_empty();
             let block = held.remove(&slot).filter(is_usual).and_then(|held| {
                 let sets = if needs_sets { self.archive.sets(slot).ok()? } else { Vec::new() };
+                let held = if needs_sets { self.archive.named(slot, held).ok()? } else { held };
                 to_read.extend_from_slice(&sets);
                 Some(WholeBlock { held, sets })
             });

@@ -187,7 +187,7 @@ impl Source {
     }
 
     fn empty_work(&self, check: BlockCheck, spool: Spool) -> Work {
-        let check = check.under(self.drafts.archive.reader().rules());
+        let check = check.under(self.drafts.archive.rules_of(self.slot));
         let leader = self.leader.filter(|_| self.is_for_log);
         Work {
             check,
@@ -243,10 +243,14 @@ impl Draft {
         let is_rival = torn_sets(self.source.drafts.archive.reader()).any(|(_, torn)| {
             torn.key.slot == self.slot() && work.sets.iter().all(|set| *set.root != torn.root)
         });
+        let header_root = work.check.header_root();
         let Found { sets, mut parts, .. } = work.finish(self.source.clone())?;
         let check = self.source.drafts.archive.check_late(self.slot());
         let mut check = check.map_err(Unfound::DamagedLog)?;
-        let first = is_rival.then(|| Ok(Arrival::RivalOfTorn(self.slot())));
+        let first = match header_root.is_some_and(|it| check.pass_over_tower_version(&it)) {
+            true => Some(Ok(Arrival::Remade(self.slot()))),
+            false => is_rival.then(|| Ok(Arrival::RivalOfTorn(self.slot()))),
+        };
         let mut read = BytesMut::new();
         let mut read_set = move || {
             let Some(set) = sets.get(sets.len() - checksums.len()) else { return Ok(None) };
@@ -358,9 +362,8 @@ impl Work {
         let (mut parent_slot, mut parent_id) =
             self.check.parent().ok_or(log_error.map_or(Unfound::Missing, Unfound::DamagedLog))?;
         if let Some((slot, ids)) = self.check.alpenglow() {
-            let held = holdings(&source.drafts.archive, slot).unwrap_or_default();
-            let held = held.block_id().map(|root| (root, held.alpenglow.map(|it| it.id)));
-            (parent_slot, parent_id) = (slot, ids.parent_root(parent_id, held));
+            (parent_slot, parent_id) =
+                (slot, source.drafts.archive.parent_id(slot, ids, parent_id));
         }
         let alpenglow = self.check.alpenglow().map(|(_, ids)| ids);
         let batch_ends = self.batch_ends.iter().rev().map(|after| self.bytes - after).collect();

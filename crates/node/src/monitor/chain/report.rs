@@ -9,11 +9,11 @@ use keelway_api::proto::{ChainStatus, LeaderReport};
 use keelway_fragment::{PublicKey, Schedule};
 use keelway_pool::Queue;
 use keelway_stream::archive::{Archive, Ending};
-use keelway_types::{Block, SlotTiming};
+use keelway_types::SlotTiming;
 
 use super::{Chain, Link, MOST_LEADERS_NAMED, Outcome, WAIT_PAST_SLOT};
 use crate::core::Core;
-use crate::monitor::descent::most_blocks;
+use crate::monitor::descent::{Named, most_blocks};
 
 /// The lock is held only for copies, since the ledger's thread needs it after each commit.
 pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatus {
@@ -23,7 +23,9 @@ pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatu
     let chain = core.history.lock().chain.clone();
     let chain = chain.lock();
     let Chain { owed_slots, gaps, late_blocks, .. } = *chain;
-    let missing = chain.missing_ancestor(root, &schedule);
+    // What an RPC has finalized says nothing of what a follower has.
+    let unneeded = host.root.or(followed.map_or(root, |lowest| root.min(lowest.checked_sub(1))));
+    let missing = chain.missing_ancestor(unneeded, &schedule);
     let hole = missing.map(|it| it.slot);
     // A node joins a running chain somewhere. It lacks what came before only if someone has asked for that.
     let is_inside = missing.is_some_and(|it| it.is_inside);
@@ -104,7 +106,7 @@ fn links_in(archive: &Archive, slots: Range<u64>) -> Option<(Vec<(Link, bool)>, 
     let held = archive.held_among(std::slice::from_ref(&slots)).ok()?;
     let links = held.slots.iter().filter_map(|(&slot, it)| {
         let Ending::Complete { id } = it.ending? else { return None };
-        let link = (Block::new(slot, &id), Block::parent(it.parent_slot?, &it.parent_id?));
+        let link = Named::link((slot, id), (it.parent_slot?, it.parent_id?), it.alpenglow);
         Some((link, archive.torn_block(slot).is_some()))
     });
     Some((links.collect(), held.next))

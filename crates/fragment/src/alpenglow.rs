@@ -95,6 +95,11 @@ impl Edges {
     pub fn has_header(self) -> bool {
         matches!(self.marker, Some(Marker::Header(_)))
     }
+
+    /// Whether it begins with the bytes of an `UpdateParent`.
+    pub fn has_update(self) -> bool {
+        matches!(self.marker, Some(Marker::UpdateParent(_)))
+    }
 }
 
 /// What a whole block with a header or an `UpdateParent` has beside its usual id. The Borsh encoding is stored.

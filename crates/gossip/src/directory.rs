@@ -10,8 +10,9 @@ use keelway_types::LeakyBucket;
 
 /// Twice as many as Agave's gossip holds.
 const MOST_NODES: usize = 16_384;
-/// An RPC that has just restarted lists only itself, so a node stays for this long after it was last listed.
-const KEPT_FOR: Duration = Duration::from_secs(600);
+/// A node counts for this long after it was last listed. Its address is kept for as long as there is room, since
+/// an RPC that has just restarted or is cut off lists only itself.
+const COUNTED_FOR: Duration = Duration::from_secs(600);
 /// A validator repeats a ping after a second at the soonest.
 const PONG_COST: Duration = Duration::from_millis(500);
 /// All addresses that are not listed share 500 pongs a second.
@@ -23,6 +24,7 @@ pub struct Directory {
     own: SocketAddrV4,
     /// Each with when it was last listed.
     nodes: HashMap<PublicKey, (NodeAddresses, Duration)>,
+    counted: usize,
     /// For each listed gossip address, so that nobody's flood of pings takes another's pongs.
     pongs: HashMap<SocketAddrV4, LeakyBucket>,
     strangers_pongs: LeakyBucket,
@@ -60,7 +62,7 @@ pub fn is_same_kind(own: SocketAddrV4, other: SocketAddrV4) -> bool {
 impl Directory {
     pub fn new(own: SocketAddrV4) -> Self {
         let (nodes, pongs, strangers_pongs) = Default::default();
-        Self { own, nodes, pongs, strangers_pongs }
+        Self { own, nodes, counted: 0, pongs, strangers_pongs }
     }
 
     pub fn add(&mut self, listed: impl Iterator<Item = NodeAddresses>, now: Duration) {
@@ -69,8 +71,12 @@ impl Directory {
             let serve_repair = node.serve_repair.filter(is_near);
             self.nodes.insert(node.key, (NodeAddresses { serve_repair, ..node }, now));
         }
-        let kept_for = if self.nodes.len() > MOST_NODES { Duration::ZERO } else { KEPT_FOR };
-        self.nodes.retain(|_, (_, listed_at)| now <= *listed_at + kept_for);
+        if self.nodes.len() > MOST_NODES {
+            let mut by_age = Vec::from_iter(self.nodes.drain());
+            by_age.select_nth_unstable_by_key(MOST_NODES, |(_, (_, at))| std::cmp::Reverse(*at));
+            self.nodes.extend(by_age.into_iter().take(MOST_NODES));
+        }
+        self.counted = self.nodes.values().filter(|(_, at)| now <= *at + COUNTED_FOR).count();
         let bucket = |at| (at, self.pongs.get(&at).copied().unwrap_or_default());
         self.pongs = self.nodes.values().map(|(node, _)| bucket(node.gossip)).collect();
     }
@@ -80,7 +86,7 @@ impl Directory {
     }
 
     pub fn len(&self) -> usize {
-        self.nodes.len()
+        self.counted
     }
 
     /// Counts a pong to this address, unless it has had its share.

@@ -6,6 +6,7 @@
 //!
 //! Validators are also a source for repair. They offer nothing, unlike Keelway's peers, so the node asks
 //! them for whatever repair's [`View`](keelway_repair::View) lacks. Their answers are checked like any packet.
+//! A slot that takes no more packets gets a whole block instead, as a [`Download`].
 //!
 //! [`Gossip`] does no I/O, and [`net`] runs it on sockets. See journal/solana-gossip.md.
 //!
@@ -14,17 +15,20 @@
 //! [outbox](Gossip::outbox). The node's key must be no validator's, or that validator would stop.
 
 mod directory;
+mod download;
 pub mod net;
 mod slot_plan;
 mod sought;
 mod validators;
+mod whole_blocks;
 pub mod wire;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelway_fragment::Fragment;
 use keelway_proto::GossipStatus;
 use keelway_repair::local::Chain;
 use keelway_repair::{Leaders, SlotView};
@@ -37,10 +41,12 @@ use rand_chacha::ChaCha8Rng;
 
 use self::directory::Directory;
 pub use self::directory::{is_node_address, is_same_kind};
+pub use self::download::Download;
 use self::slot_plan::{Sender, SlotPlan, Standing};
 use self::sought::Sought;
 pub use self::sought::{Holds, Lacks};
-use self::validators::{BURST, LIVE_BURST, Validator, Validators};
+use self::validators::{BURST, LIVE_BURST, Validator, Validators, drawn_slots};
+use self::whole_blocks::WholeBlocks;
 use self::wire::{Contact, Ping, Protocol, Want};
 
 /// Validators forget an unstaked contact after 15 s. Each new one goes round the whole cluster.
@@ -51,6 +57,13 @@ const PUSH_PAUSE: Duration = Duration::from_secs(1);
 const ANSWER_LIFE: Duration = Duration::from_secs(2);
 /// Probes ask for one of so many of the newest blocks, since a validator may lack some of them.
 const PROBED_SLOTS: usize = 8;
+/// A validator may have to read an old block from its disk.
+const DOWNLOAD_SLACK: Duration = Duration::from_millis(100);
+/// A fill uses every request that the limits allow. So of every four turns, one begins with the owed slot that
+/// has waited longest, and one with the whole blocks.
+const TURNS: u64 = 4;
+const OWED_TURN: u64 = 0;
+const WHOLE_TURN: u64 = 2;
 
 /// A packet to send.
 #[derive(Clone, Debug)]
@@ -74,6 +87,9 @@ pub struct Gossip {
     requests: Requests,
     sought: Sought,
     plans: BTreeMap<u64, SlotPlan>,
+    whole_blocks: WholeBlocks,
+    /// How many steps have found room for a past slot's requests.
+    turns: u64,
     /// As of the last view: the tip, and the slots that probes ask for.
     present: Option<(u64, Vec<u64>)>,
     contact_at: Option<Duration>,
@@ -93,8 +109,14 @@ struct Requests {
 struct OpenRequest {
     slot: u64,
     sent_at: Duration,
-    /// The validator that it probes, if it is a probe.
-    probed: Option<Box<PublicKey>>,
+    purpose: Purpose,
+}
+
+/// With the validator that was asked, where that matters.
+enum Purpose {
+    Repair,
+    Probe(Box<PublicKey>),
+    Download(Box<PublicKey>),
 }
 
 /// What the driver must do after [`Gossip::repair`].
@@ -125,6 +147,8 @@ impl Gossip {
             requests: Requests { key, rng, open: HashMap::new(), sent: 0, outbox: Vec::new() },
             sought: Sought::default(),
             plans: BTreeMap::new(),
+            whole_blocks: WholeBlocks::default(),
+            turns: 0,
             present: None,
             contact_at: None,
             status,
@@ -163,10 +187,35 @@ impl Gossip {
         self.directory.add(nodes.into_iter().filter(|node| node.key != me), now.monotonic);
     }
 
+    /// The addresses that the node would draw from now, which are enough to join again. `None` without a tip.
+    pub fn leaders_addresses(&self, chain: &Chain) -> Option<Vec<NodeAddresses>> {
+        let slots = drawn_slots(&chain.schedule, self.present.as_ref()?.0)?;
+        let leaders = BTreeSet::from_iter(slots.filter_map(|slot| chain.schedule.leader(slot)));
+        Some(leaders.into_iter().filter_map(|key| self.directory.get(key)).copied().collect())
+    }
+
+    /// Asks for a slot's whole block, which then has an [outcome](Self::take_outcome). Returns false, and does
+    /// not, while its shreds are being asked for.
+    pub fn call_for(&mut self, slot: u64) -> bool {
+        let is_asked = self.plans.get(&slot).is_none_or(SlotPlan::is_stuck);
+        if is_asked {
+            self.whole_blocks.call_for(slot);
+        }
+        is_asked
+    }
+
+    /// The next whole block that has come, or the next slot that was called for in vain.
+    pub fn take_outcome(&mut self) -> Option<(u64, Option<Download>)> {
+        self.whole_blocks.outcomes.pop_front()
+    }
+
     /// Replaces validators, pushes the contact to them and probes them, as far as each is due.
     pub fn tend(&mut self, chain: &Chain, now: Now) {
         let (requests, time) = (&mut self.requests, now.monotonic);
         requests.open.retain(|_, open| time < open.sent_at + ANSWER_LIFE);
+        if self.validators.all.iter().all(|it| it.round_trip.is_none()) {
+            self.whole_blocks.give_up_calls();
+        }
         let Some((tip, probed)) = &self.present else { return };
         self.validators.renew(&self.directory, (&chain.schedule, *tip), &mut requests.rng, time);
         if self.push.1 <= time {
@@ -181,7 +230,8 @@ impl Gossip {
             if validator.take_probe(time)
                 && let Some(&slot) = probed.choose(&mut requests.rng)
             {
-                requests.send(validator, (slot, Want::Highest(0)), true, now);
+                let purpose = Purpose::Probe(validator.key.into());
+                requests.send(validator, (slot, Want::Highest(0)), purpose, now);
             }
         }
     }
@@ -217,13 +267,21 @@ impl Gossip {
         let (shred, nonce) = wire::answer(packet)?;
         let open = self.requests.open.remove(&nonce)?;
         (keelway_fragment::peek_key(shred)?.slot == open.slot).then_some(())?;
-        let Some(probed) = open.probed else {
-            self.status.repair_shreds += 1;
-            return Some(shred);
-        };
-        if chain.is_authentic(open.slot, shred) {
-            self.validators.find(&probed)?.note_probe_answered(time - open.sent_at, time);
-            self.contact_at = Some(time);
+        match open.purpose {
+            Purpose::Repair => {
+                self.status.repair_shreds += 1;
+                return Some(shred);
+            }
+            Purpose::Probe(probed) if chain.is_authentic(open.slot, shred) => {
+                self.validators.find(&probed)?.note_probe_answered(time - open.sent_at, time);
+                self.contact_at = Some(time);
+            }
+            Purpose::Probe(_) => {}
+            Purpose::Download(giver) => {
+                self.status.repair_shreds += 1;
+                let shred = Fragment::parse(shred, chain.version).ok()?;
+                self.whole_blocks.take(shred, *giver, *chain.schedule.leader(open.slot)?, time);
+            }
         }
         None
     }
@@ -240,9 +298,35 @@ impl Gossip {
         let (slots, holds) = self.sought.step(lacks, time);
         self.status.slots_to_fill = holds.coming.runs().map(|it| it.end() - it.start() + 1).sum();
         self.plans.retain(|slot, _| slots.contains(slot));
-        let (unseen, mut due) = (SlotView::default(), Duration::MAX);
         // Each validator makes the genesis block by itself, and no leader signs it.
-        for &slot in slots.range(1..).rev().filter(|&&slot| chain.leader(slot).is_some()) {
+        let slots = slots.range(1..).rev().copied().filter(|&slot| chain.leader(slot).is_some());
+        let (past, live): (Vec<_>, Vec<_>) = slots.partition(|&slot| slot < view.tip);
+        let is_owed = |slot: &u64| lacks.owed.binary_search(slot).is_ok();
+
+        let mut due = self.ask_in_order(&live, lacks, now);
+        let has_room = self.validators.have_room(BURST, time);
+        self.turns += u64::from(has_room);
+        match self.turns % TURNS {
+            OWED_TURN => {
+                let turn_at = |slot: &u64| self.plans.get(slot).map(|plan| plan.turn_at);
+                let longest = past.iter().copied().filter(is_owed).min_by_key(turn_at);
+                due = due.min(self.ask_in_order(longest.as_slice(), lacks, now));
+            }
+            WHOLE_TURN => self.ask_for_whole_blocks(lacks, now),
+            _ => {}
+        }
+        due = due.min(self.ask_in_order(&past, lacks, now));
+        self.ask_for_whole_blocks(lacks, now);
+        let has_had_turn = |slot| self.plans.get(&slot).is_some_and(|plan| plan.turn_at == time);
+        self.sought.run_timers(|slot| past.contains(&slot) && !has_had_turn(slot), time);
+        Step { holds, due }
+    }
+
+    /// Goes through these slots until the limits allow no more. Returns when one of them is next due.
+    fn ask_in_order(&mut self, slots: &[u64], lacks: &Lacks, now: Now) -> Duration {
+        let (view, time) = (&lacks.view, now.monotonic);
+        let (unseen, mut due) = (SlotView::default(), Duration::MAX);
+        for &slot in slots {
             let burst = if slot < view.tip { BURST } else { LIVE_BURST };
             if !self.validators.have_room(burst, time) {
                 break;
@@ -255,15 +339,23 @@ impl Gossip {
             let mine = view.slots.get(&slot).unwrap_or(&unseen);
             due = due.min(plan.step(mine, standing, sender, time));
         }
-        Step { holds, due }
+        due
+    }
+
+    fn ask_for_whole_blocks(&mut self, lacks: &Lacks, now: Now) {
+        if self.validators.have_room(BURST, now.monotonic) {
+            let (validators, requests) = (&mut self.validators, &mut self.requests);
+            let sender = &mut BlockSender { validators, requests, now };
+            self.whole_blocks.step(&self.sought.whole(lacks), sender, now.monotonic);
+        }
     }
 }
 
 impl Requests {
-    fn send(&mut self, to: &Validator, (slot, want): (u64, Want), is_probe: bool, now: Now) {
-        let (nonce, probed) = (self.rng.random(), is_probe.then(|| to.key.into()));
-        self.open.insert(nonce, OpenRequest { slot, sent_at: now.monotonic, probed });
-        self.sent += u64::from(!is_probe);
+    fn send(&mut self, to: &Validator, (slot, want): (u64, Want), purpose: Purpose, now: Now) {
+        let nonce = self.rng.random();
+        self.sent += u64::from(!matches!(purpose, Purpose::Probe(_)));
+        self.open.insert(nonce, OpenRequest { slot, sent_at: now.monotonic, purpose });
         let bytes = wire::request(&*self.key, &to.key, (slot, want), nonce, now.unix);
         self.outbox.push(Datagram { protocol: Protocol::Repair, to: to.repair, bytes });
     }
@@ -282,7 +374,7 @@ impl Sender for SlotSender<'_> {
         let (rng, time) = (&mut self.requests.rng, self.now.monotonic);
         let validator = self.validators.choose((wants.len(), self.burst), failed, rng, time)?;
         for &want in wants {
-            self.requests.send(validator, (self.slot, want), false, self.now);
+            self.requests.send(validator, (self.slot, want), Purpose::Repair, self.now);
         }
         let asked = (validator.key, validator.round_trip?);
         // A tail need not exist, so only a set's shreds count against a validator.
@@ -290,5 +382,27 @@ impl Sender for SlotSender<'_> {
             self.validators.find(&failed).into_iter().for_each(Validator::note_miss);
         }
         Some(asked)
+    }
+}
+
+struct BlockSender<'a> {
+    validators: &'a mut Validators,
+    requests: &'a mut Requests,
+    now: Now,
+}
+
+impl whole_blocks::Sender for BlockSender<'_> {
+    fn send(&mut self, to: Option<PublicKey>, slot: u64, wants: &[Want]) -> Option<Duration> {
+        let (rng, time) = (&mut self.requests.rng, self.now.monotonic);
+        let validator = self.validators.choose_by_key(wants.len(), to, rng, time)?;
+        for &want in wants {
+            let purpose = Purpose::Download(validator.key.into());
+            self.requests.send(validator, (slot, want), purpose, self.now);
+        }
+        Some(validator.round_trip? * 3 / 2 + DOWNLOAD_SLACK)
+    }
+
+    fn knows(&mut self, validator: &PublicKey) -> bool {
+        self.validators.find(validator).is_some()
     }
 }

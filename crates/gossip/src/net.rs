@@ -1,6 +1,7 @@
 //! Runs [`Gossip`] on its two sockets, against a node and its RPCs.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::SocketAddrV4;
 use std::os::fd::AsRawFd;
@@ -8,10 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
+use keelway_fragment::ProvenData;
 use keelway_proto::GossipStatus;
 use keelway_repair::local::Chain;
 use keelway_rpc::Rpc;
-use keelway_signature::Signer;
+use keelway_rpc::replies::NodeAddresses;
+use keelway_signature::{PublicKey, Signer};
 use keelway_types::Now;
 use libc::in_pktinfo;
 use nix::sys::socket::sockopt::Ipv4PacketInfo;
@@ -21,20 +25,25 @@ use nix::sys::socket::{
 use socket2::{SockFilter, SockRef};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
 use crate::wire::{Contact, MOST_BYTES, PING_BYTES, Protocol};
-use crate::{Gossip, Holds, Lacks};
+use crate::{Download, Gossip, Holds, Lacks};
 
 const TEND_PAUSE: Duration = Duration::from_millis(50);
 /// The most time between two views. An incomplete set causes no commit, so nothing else tells of it.
 const VIEW_PAUSE: Duration = Duration::from_millis(10);
 const LEAST_VIEW_PAUSE: Duration = Duration::from_millis(2);
-/// The list of nodes is asked for at about 50 kB/s: once a minute on a cluster of 6,000.
+/// The list of nodes is asked for at about 50 kB/s, but at least once a minute of each RPC. That is the rate for a cluster of 6,000.
 const LIST_PAUSE_PER_NODE: Duration = Duration::from_millis(10);
 const LEAST_LIST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_LIST_PAUSE: Duration = Duration::from_secs(60);
+/// The leaders' addresses are stored as soon as any is known. Changes wait longer, since the leaders keep changing.
+const STORE_PAUSE: Duration = Duration::from_millis(500);
+const STORE_PAUSE_PER_LEADER: Duration = Duration::from_millis(100);
+/// Further callers wait.
+const MOST_CALLS: usize = 64;
 /// Answers that may wait for the workers, 2.5 MB in all. With half as many, nothing more is asked for.
 const MOST_ANSWERS: usize = 2048;
 /// Room for the pings of a whole cluster, or for a burst of answers. The kernel may grant less.
@@ -53,8 +62,46 @@ pub trait Host {
     fn hold(&self, old: &Holds, new: &Holds);
     /// Has these checked and collected, as repaired packets.
     fn ingest(&self, shreds: Vec<Bytes>) -> impl Future<Output = ()>;
+    /// Checks a whole block and offers it to the log. Returns it unless its shreds make no block.
+    fn take_block(&self, download: Download) -> impl Future<Output = Option<WholeBlock>>;
+    /// What [`Self::store_addresses`] last stored, in any run.
+    fn stored_addresses(&self) -> Vec<NodeAddresses>;
+    /// Returns whether they are durable.
+    fn store_addresses(&self, leaders: &[NodeAddresses]) -> impl Future<Output = bool>;
     /// Takes the status, and [when](Gossip::contact_at) a validator last answered. Returns whether to go on.
     fn report(&self, status: GossipStatus, contact_at: Option<Duration>) -> bool;
+}
+
+/// One version of a slot. Clones are cheap.
+#[derive(Clone)]
+pub struct WholeBlock {
+    /// The validator that gave it.
+    pub giver: PublicKey,
+    /// In order, and not yet checked against each other.
+    pub sets: Arc<[ProvenData]>,
+}
+
+type Call = (u64, oneshot::Sender<WholeBlock>);
+
+/// Asks the validators for whole blocks, from any thread.
+pub struct Caller(mpsc::Sender<Call>);
+
+/// What a [`Caller`] has asked for.
+pub struct Calls(mpsc::Receiver<Call>);
+
+impl Caller {
+    /// Give the second to [`run`].
+    pub fn new() -> (Self, Calls) {
+        let (sender, receiver) = mpsc::channel(MOST_CALLS);
+        (Self(sender), Calls(receiver))
+    }
+
+    /// The slot's block as some validator has it, once the log has been offered it. `None` says nothing of whether there is one.
+    pub async fn download(&self, slot: u64) -> Option<WholeBlock> {
+        let (answer, answered) = oneshot::channel();
+        self.0.send((slot, answer)).await.ok()?;
+        answered.await.ok()
+    }
 }
 
 /// The sockets, bound and not yet read.
@@ -92,8 +139,9 @@ struct Driver<'a, H> {
     gossip_socket: UdpSocket,
     repair_socket: UdpSocket,
     answers: mpsc::Sender<Bytes>,
-    /// Why the last RPC gave no list of nodes.
-    rpc_trouble: RefCell<String>,
+    /// For each RPC that has been asked, whether it last gave a list of nodes, or else why not.
+    listings: RefCell<BTreeMap<usize, Result<(), String>>>,
+    callers: RefCell<BTreeMap<u64, Vec<oneshot::Sender<WholeBlock>>>>,
 }
 
 /// Takes this thread until the host says to stop, or a socket fails.
@@ -102,10 +150,15 @@ pub fn run(
     me: (Arc<dyn Signer>, Contact),
     sockets: Sockets,
     rpcs: &[Rpc],
+    calls: Calls,
 ) -> io::Result<()> {
     let mut builder = tokio::runtime::Builder::new_current_thread();
-    let runtime = builder.enable_all().thread_name("kw-dns").max_blocking_threads(1).build()?;
-    let outcome = runtime.block_on(drive(host, me, sockets, rpcs));
+    let runtime = builder
+        .enable_all()
+        .thread_name("kw-dns")
+        .max_blocking_threads(rpcs.len().max(1))
+        .build()?;
+    let outcome = runtime.block_on(drive(host, me, sockets, rpcs, calls));
     // A look-up of an RPC's name that hangs is not waited for.
     runtime.shutdown_background();
     outcome
@@ -116,6 +169,7 @@ async fn drive(
     (key, contact): (Arc<dyn Signer>, Contact),
     sockets: Sockets,
     rpcs: &[Rpc],
+    calls: Calls,
 ) -> io::Result<()> {
     let (answers, mut waiting) = mpsc::channel(MOST_ANSWERS);
     let driver = Driver {
@@ -124,8 +178,16 @@ async fn drive(
         gossip_socket: UdpSocket::from_std(sockets.gossip)?,
         repair_socket: UdpSocket::from_std(sockets.repair)?,
         answers,
-        rpc_trouble: RefCell::default(),
+        listings: RefCell::default(),
+        callers: RefCell::default(),
     };
+    let stored = host.stored_addresses();
+    driver.gossip.borrow_mut().take_nodes(stored.clone(), host.now());
+    let addresses = async {
+        let lists = join_all((0..rpcs.len()).map(|place| driver.list_nodes(rpcs, place)));
+        tokio::join!(lists, driver.store_addresses(stored))
+    };
+    let blocks = async { tokio::join!(driver.take_calls(calls), driver.give_blocks()) };
     let ingest = async {
         let mut shreds = Vec::new();
         while waiting.recv_many(&mut shreds, MOST_ANSWERS / 2).await > 0 {
@@ -136,7 +198,7 @@ async fn drive(
         () = driver.tend() => Ok(()),
         result = driver.receive(Protocol::Gossip) => result,
         result = driver.receive(Protocol::Repair) => result,
-        _ = async { tokio::join!(driver.repair(), driver.list_nodes(rpcs), ingest) } => Ok(()),
+        _ = async { tokio::join!(driver.repair(), addresses, blocks, ingest) } => Ok(()),
     }
 }
 
@@ -164,8 +226,8 @@ impl<H: Host> Driver<'_, H> {
         loop {
             self.gossip.borrow_mut().tend(&self.host.chain(), self.host.now());
             self.send(None);
-            let rpc_trouble = self.rpc_trouble.borrow().clone();
-            let status = GossipStatus { rpc_trouble, ..self.gossip.borrow().status() };
+            let status =
+                GossipStatus { rpc_trouble: self.rpc_trouble(), ..self.gossip.borrow().status() };
             if !self.host.report(status, self.gossip.borrow().contact_at()) {
                 return;
             }
@@ -225,13 +287,58 @@ impl<H: Host> Driver<'_, H> {
         }
     }
 
-    /// The RPCs take turns.
-    async fn list_nodes(&self, rpcs: &[Rpc]) {
+    async fn take_calls(&self, Calls(mut calls): Calls) {
+        while let Some((slot, answer)) = calls.recv().await {
+            if self.gossip.borrow_mut().call_for(slot) {
+                self.callers.borrow_mut().entry(slot).or_default().push(answer);
+            }
+        }
+    }
+
+    /// Gives each whole block to the host, and then to those who called for it.
+    async fn give_blocks(&self) {
+        loop {
+            let outcome = self.gossip.borrow_mut().take_outcome();
+            let Some((slot, download)) = outcome else {
+                sleep(VIEW_PAUSE).await;
+                continue;
+            };
+            let callers = self.callers.borrow_mut().remove(&slot).unwrap_or_default();
+            if let Some(download) = download
+                && let Some(block) = self.host.take_block(download).await
+            {
+                callers.into_iter().for_each(|caller| _ = caller.send(block.clone()));
+            }
+        }
+    }
+
+    /// So that a restart needs no RPC.
+    async fn store_addresses(&self, mut stored: Vec<NodeAddresses>) {
+        loop {
+            let leaders = self.gossip.borrow().leaders_addresses(&self.host.chain());
+            if let Some(leaders) = leaders.filter(|it| !it.is_empty() && *it != stored)
+                && self.host.store_addresses(&leaders).await
+            {
+                stored = leaders;
+            }
+            sleep(STORE_PAUSE + STORE_PAUSE_PER_LEADER * stored.len() as u32).await;
+        }
+    }
+
+    /// Why there is no list of nodes. It is empty while any RPC gives one.
+    fn rpc_trouble(&self) -> String {
+        let listings = self.listings.borrow();
+        let best = listings.values().min().cloned();
+        best.and_then(Result::err).unwrap_or_default()
+    }
+
+    /// Each RPC has a loop of its own, so that one which hangs or asks for a pause holds up no other.
+    async fn list_nodes(&self, rpcs: &[Rpc], place: usize) {
         let mut retry = LEAST_LIST_PAUSE;
-        for rpc in rpcs.iter().cycle() {
-            let listed = rpc.nodes().await;
-            self.rpc_trouble
-                .replace(listed.as_ref().err().map(ToString::to_string).unwrap_or_default());
+        loop {
+            let listed = rpcs[place].nodes().await;
+            let listing = listed.as_ref().map(drop).map_err(ToString::to_string);
+            self.listings.borrow_mut().insert(place, listing);
             let pause = match listed {
                 Ok(nodes) => {
                     let pause = LIST_PAUSE_PER_NODE * nodes.len() as u32;
@@ -244,7 +351,7 @@ impl<H: Host> Driver<'_, H> {
                     std::mem::replace(&mut retry, longer)
                 }
             };
-            sleep(pause.clamp(LEAST_LIST_PAUSE, LONGEST_LIST_PAUSE)).await;
+            sleep((pause * rpcs.len() as u32).clamp(LEAST_LIST_PAUSE, LONGEST_LIST_PAUSE)).await;
         }
     }
 }

@@ -90,11 +90,18 @@ pub struct SlotPlan {
     /// By their first index.
     sets: BTreeMap<u32, Rounds>,
     tail: Rounds,
+    /// When the limits last let it send what was due.
+    pub turn_at: Duration,
 }
 
 impl SlotPlan {
     pub fn new(now: Duration) -> Self {
-        Self { sets: BTreeMap::new(), tail: Rounds::new(now) }
+        Self { sets: BTreeMap::new(), tail: Rounds::new(now), turn_at: now }
+    }
+
+    /// Whether a set has had all its data, and is not whole. No further shred can help it.
+    pub fn is_stuck(&self) -> bool {
+        self.sets.values().any(|rounds| rounds.progress >= SET_SHREDS as usize)
     }
 
     /// Sends the rounds that are due. Returns when the next one is that has to wait.
@@ -105,6 +112,7 @@ impl SlotPlan {
         sender: &mut impl Sender,
         now: Duration,
     ) -> Duration {
+        self.turn_at = now;
         let whole_below = mine.holding.ranges.last().map_or(0, |range| range.end);
         let last_begun = mine.partial_sets.last().map(|(index, _)| index + SET_SHREDS);
         let end = last_begun.unwrap_or(0).max(whole_below);

@@ -5,7 +5,7 @@
 //! block's leader gets no other request, and is soon replaced.
 
 use std::net::SocketAddrV4;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use keelway_fragment::Schedule;
@@ -89,6 +89,13 @@ impl Validator {
     }
 }
 
+/// The slots from whose leaders the validators are drawn.
+pub fn drawn_slots(schedule: &Schedule, tip: u64) -> Option<RangeInclusive<u64>> {
+    let (first, last) = schedule.first_slot().zip(schedule.last_slot())?;
+    let tip = tip.clamp(first, last);
+    Some(first.max(tip.saturating_sub(DRAWN_SLOTS))..=last.min(tip.saturating_add(DRAWN_SLOTS)))
+}
+
 #[derive(Debug, Default)]
 pub struct Validators {
     pub all: Vec<Validator>,
@@ -110,10 +117,7 @@ impl Validators {
             now < it.leaves_at.min(it.heard_at + MOST_SILENCE)
                 && addresses(it.key) == Some((it.gossip, it.repair))
         });
-        let Some((first, last)) = schedule.first_slot().zip(schedule.last_slot()) else { return };
-        let tip = tip.clamp(first, last);
-        let slots =
-            first.max(tip.saturating_sub(DRAWN_SLOTS))..=last.min(tip.saturating_add(DRAWN_SLOTS));
+        let Some(slots) = drawn_slots(schedule, tip) else { return };
         for _ in 0..DRAWS {
             if self.all.len() < MOST_VALIDATORS
                 && let Some(&key) = schedule.leader(rng.random_range(slots.clone()))
@@ -167,9 +171,28 @@ impl Validators {
         let nearest =
             || free().min_by_key(|(_, it)| it.round_trip.unwrap_or_default() + it.penalty);
         let (place, _) = other.or_else(nearest)?;
+        Some(self.charge(place, requests, now))
+    }
+
+    /// The same for the validator with this key, or else for any.
+    pub fn choose_by_key(
+        &mut self,
+        requests: usize,
+        key: Option<PublicKey>,
+        rng: &mut impl Rng,
+        now: Duration,
+    ) -> Option<&Validator> {
+        self.have_room(BURST, now).then_some(())?;
+        let fits =
+            |it: &Validator| it.may_be_asked(BURST, now) && key.is_none_or(|key| key == it.key);
+        let place = (0..self.all.len()).filter(|&place| fits(&self.all[place])).choose(rng)?;
+        Some(self.charge(place, requests, now))
+    }
+
+    fn charge(&mut self, place: usize, requests: usize, now: Duration) -> &Validator {
         self.requests.charge(SHARED_REQUEST_COST * requests as u32, now);
         let chosen = &mut self.all[place];
         chosen.requests.charge(chosen.request_cost * requests as u32, now);
-        Some(chosen)
+        chosen
     }
 }

@@ -313,6 +313,11 @@ impl Archive {
             && self.with_slots(|slots| slots.is_unclosed_since(slot, oldest)) == Some(true))
     }
 
+    /// The slots that had begun and not ended by the last refresh, from memory alone.
+    pub fn open_slots(&self) -> Vec<u64> {
+        self.with_slots(|slots| slots.open()).unwrap_or_default()
+    }
+
     /// Whether the log has lost its first segment.
     pub fn is_trimmed(&self) -> bool {
         self.reader.segments().start > 0

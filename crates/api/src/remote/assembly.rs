@@ -19,6 +19,8 @@ pub(super) struct Assembly {
     begun: BTreeMap<u64, Begun>,
     /// The slots that give no more. A client could not tell a second version from the first.
     ended: BTreeSet<u64>,
+    /// The slots that have begun without an Alpenglow header, under Solana's rules.
+    towers: BTreeSet<u64>,
     ranges_taken: u64,
 }
 
@@ -94,12 +96,24 @@ impl Assembly {
         }
     }
 
+    /// Call it before a first range is taken under Solana's rules. The switch to Alpenglow discards a slot's Tower
+    /// version and makes it again, which a client can tell by the header.
+    pub fn note_start(&mut self, slot: u64, has_header: bool) {
+        if has_header && self.towers.remove(&slot) {
+            self.begun.remove(&slot);
+            self.ended.remove(&slot);
+        } else if !has_header && !self.ended.contains(&slot) {
+            self.towers.insert(slot);
+        }
+    }
+
     pub fn has_ended(&self, slot: u64) -> bool {
         self.ended.contains(&slot)
     }
 
     pub fn forget_below(&mut self, slot: u64) {
         (self.begun, self.ended) = (self.begun.split_off(&slot), self.ended.split_off(&slot));
+        self.towers = self.towers.split_off(&slot);
     }
 
     fn cut(&mut self, range: &Range, lacked: Vec<u8>, mut give: impl FnMut(Part, &[u8])) {

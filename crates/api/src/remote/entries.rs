@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt};
+use keelway_fragment::alpenglow::Marker;
 use keelway_pool::Queue;
 use keelway_proto::shredstream::shredstream_proxy_server::ShredstreamProxy;
 use keelway_proto::shredstream::{Entry, SubscribeEntriesRequest};
@@ -35,8 +36,6 @@ const MOST_REMEMBERED: usize = MOST_ENTRIES - USUALLY_REMEMBERED;
 const LIST_BYTES: usize = 3 * 192 * MOST_ENTRIES;
 /// How often it looks for batches beyond a missing set.
 const LOOK_PERIOD: Duration = Duration::from_millis(25);
-/// It looks in this many slots on each side of the tip.
-const LOOK_SLOTS: u64 = 256;
 /// The lists, the ring, the batches that have begun, and one that is being encoded.
 pub(super) const SHARED_BYTES: usize =
     LIST_BYTES + RING_BYTES + MOST_BEGUN_BYTES + 2 * LARGEST_MESSAGE_BYTES;
@@ -161,12 +160,32 @@ async fn refresh(archive: &Archive) {
     }
 }
 
+/// Under Solana's rules, a range may begin with a marker, or be of another version than its slot has given.
+async fn note_solanas_range(
+    feed: &Feed,
+    assembly: &mut Assembly,
+    holes: &mut Holes,
+    range: &Range,
+) {
+    let slot = range.slot;
+    if range.start == 0 {
+        let has_header = matches!(Marker::parse(&range.data), Some(Marker::Header(_)));
+        assembly.note_start(slot, has_header);
+        if has_header {
+            holes.note_header(slot);
+        }
+    }
+    if is_of_other_version(feed, holes, range).await {
+        assembly.end(slot);
+        holes.forget(slot..=slot);
+    } else if range.voids_earlier {
+        holes.note_marker(slot, range.start);
+    }
+}
+
 /// Whether the range may be of another version than the batches that its slot gave from beyond a hole.
-/// Under Keelway's rules, such a range never comes.
 async fn is_of_other_version(feed: &Feed, holes: &Holes, range: &Range) -> bool {
-    if !holes.has_given_in(range.slot)
-        || feed.archive_and_previews().0.reader().rules() != Rules::Solana
-    {
+    if !holes.has_given_in(range.slot) {
         return false;
     }
     // A break that this set shows is logged in the same commit.
@@ -185,8 +204,8 @@ async fn send_beyond_holes(
 ) -> bool {
     let (archive, previews) = feed.archive_and_previews();
     refresh(archive).await;
-    let (tip, mut has_read) = (feed.present().tip.unwrap_or(0), false);
-    for slot in tip.saturating_sub(LOOK_SLOTS)..tip.saturating_add(LOOK_SLOTS) {
+    let mut has_read = false;
+    for slot in archive.open_slots() {
         let Some((given_to, held)) =
             given_to(slot).and_then(|to| Some((to, archive.holdings(slot)?)))
         else {
@@ -239,10 +258,9 @@ async fn fill(
         for event in batch.events.iter().flat_map(|it| &it.kind) {
             has.note(event)?;
             if let FollowKind::Range(range) = event
-                && is_of_other_version(feed, &holes, range).await
+                && feed.archive_and_previews().0.reader().rules() == Rules::Solana
             {
-                assembly.end(range.slot);
-                holes.forget(range.slot..=range.slot);
+                note_solanas_range(feed, &mut assembly, &mut holes, range).await;
             }
             let mut lacked = None;
             if let Some(part) = assembly.lacks(event) {

@@ -5,14 +5,18 @@
 //!
 //! Only the missing sets could tie a run to the rest of its slot. So once the slot shows any sign of two
 //! versions, it gives no more.
+//!
+//! A client discards what it has had of a slot when an `UpdateParent` comes, so each batch must be on its own side
+//! of that marker. No hole is passed that may hold one, and the batches before one that has been given are left out.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use keelway_fragment::WholeSet;
+use keelway_fragment::alpenglow::Edges;
 use keelway_stream::archive::{Archive, Holdings};
-use keelway_types::ConflictKind;
+use keelway_types::{ConflictKind, Rules};
 
 use super::assembly::{LARGEST_BATCH_BYTES, Part};
 
@@ -22,6 +26,11 @@ const PATIENCE: Duration = Duration::from_millis(100);
 const MOST_RUNS_PER_SLOT: usize = 32;
 /// Live batches wait while so many data indices are read.
 const INDICES_PER_READ: u32 = 1024;
+
+/// Solana allows an `UpdateParent` only in the first slot of a leader's turn.
+const SLOTS_PER_TURN: u64 = 4;
+/// A slot whose first set is missing is taken to have a header if one of so many slots before it has.
+const HEADER_REACH: u64 = 256;
 
 /// Where a batch ends. Later ones are greater.
 type BatchEnd = (u32, std::cmp::Reverse<usize>);
@@ -34,6 +43,10 @@ fn end_of(part: &Part) -> BatchEnd {
 pub(super) struct Holes {
     /// By slot, first index, and whether a batch is known to begin there.
     runs: BTreeMap<(u64, u32, bool), Run>,
+    /// The data index of each slot's `UpdateParent`, once that has been given.
+    markers: BTreeMap<u64, u32>,
+    /// The highest slot that has begun with an Alpenglow header, under Solana's rules.
+    newest_header: Option<u64>,
 }
 
 struct Run {
@@ -56,6 +69,8 @@ pub(super) struct Read {
     cutter: Cutter,
     end: u32,
     batches: Vec<(Part, Vec<u8>)>,
+    /// The place among those of the first `UpdateParent`.
+    marker: Option<usize>,
 }
 
 impl Holes {
@@ -89,13 +104,26 @@ impl Holes {
                 end: end.min(cutter.next + INDICES_PER_READ),
                 cutter,
                 batches: Vec::new(),
+                marker: None,
             })
         };
         due.find_map(read)
     }
 
     /// Takes back a read that has [run](Read::run), and returns the batches to give, which are in a row.
-    pub fn take(&mut self, Read { run, cutter, mut batches, .. }: Read) -> Vec<(Part, Vec<u8>)> {
+    pub fn take(&mut self, read: Read) -> Vec<(Part, Vec<u8>)> {
+        let Read { run: run @ (slot, ..), cutter, mut batches, marker, .. } = read;
+        match marker {
+            _ if self.markers.contains_key(&slot) => {}
+            Some(place) => {
+                batches.drain(..place);
+                let own = self.runs.remove(&run).map(|it| (run, Run { given: None, ..it }));
+                self.note_marker(slot, batches[0].0.indices.start);
+                self.runs.extend(own);
+            }
+            None if self.may_have_marker(slot) => batches.clear(),
+            None => {}
+        }
         let met = batches.iter().position(|(part, _)| self.has_given(part));
         batches.truncate(met.unwrap_or(usize::MAX));
         if let Some(run) = self.runs.get_mut(&run) {
@@ -107,10 +135,30 @@ impl Holes {
         batches
     }
 
-    /// Whether this batch was given from beyond a hole.
+    fn may_have_marker(&self, slot: u64) -> bool {
+        slot.is_multiple_of(SLOTS_PER_TURN)
+            && self.newest_header.is_some_and(|it| slot <= it.saturating_add(HEADER_REACH))
+    }
+
+    /// Notes that this slot begins with an Alpenglow header.
+    pub fn note_header(&mut self, slot: u64) {
+        self.newest_header = self.newest_header.max(Some(slot));
+    }
+
+    /// Call it before an `UpdateParent` at this index is given. It cancels any later batch that came before it, as
+    /// in a slot where Solana allows none, so those are given again.
+    pub fn note_marker(&mut self, slot: u64, index: u32) {
+        if !self.markers.contains_key(&slot) {
+            self.forget(slot..=slot);
+            self.markers.insert(slot, index);
+        }
+    }
+
+    /// Whether this batch was given from beyond a hole, or the marker that cancels it was.
     pub fn has_given(&self, batch: &Part) -> bool {
+        let marker = self.markers.get(&batch.slot).copied().unwrap_or(0);
         let mut given = self.runs.range(runs_of(batch.slot)).flat_map(|(_, run)| &run.given);
-        given.any(|ends| ends.contains(&end_of(batch)))
+        (1..=marker).contains(&batch.indices.end) || given.any(|ends| ends.contains(&end_of(batch)))
     }
 
     /// Whether any batch of this slot was.
@@ -121,6 +169,7 @@ impl Holes {
     pub fn forget(&mut self, slots: RangeInclusive<u64>) {
         let runs = *runs_of(*slots.start()).start()..=*runs_of(*slots.end()).end();
         self.runs.extract_if(runs, |_, _| true).for_each(drop);
+        self.markers.extract_if(slots, |_, _| true).for_each(drop);
     }
 }
 
@@ -142,8 +191,13 @@ impl Read {
                 break;
             }
             let payload = set.payload();
+            let may_move =
+                archive.reader().rules() == Rules::Solana && Edges::of(&set).has_update();
             for part in self.cutter.cut(&set) {
                 let end = payload.len() - part.bytes_after;
+                if may_move && part.indices.start == set.key().index && part.bytes == end {
+                    self.marker.get_or_insert(self.batches.len());
+                }
                 let batch = match part.indices.start == set.key().index {
                     true => Some(payload[end - part.bytes..end].to_vec()),
                     false if part.bytes > LARGEST_BATCH_BYTES => None,

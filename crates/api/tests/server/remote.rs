@@ -261,13 +261,23 @@ async fn a_block_that_a_late_set_frees_reaches_each_client_of_entries_at_its_own
 /// Bug 8006.
 #[tokio::test]
 async fn a_lost_set_holds_back_only_its_own_batch_and_none_comes_twice() {
+    pass_a_lost_set_in(1).await;
+}
+
+/// Bug 13101. With many seats, that is less than a second.
+#[tokio::test]
+async fn a_lost_set_is_passed_hundreds_of_slots_from_the_tip() {
+    pass_a_lost_set_in(400).await;
+}
+
+async fn pass_a_lost_set_in(slot: u64) {
     let (_folder, socket, _) = socket();
     let mut node = TestNode::new(1 << 30);
     let running = Running::ready(&socket, &node);
     running.feed.follow_chain(|| keelway_stream::Present { tip: Some(1), ..Default::default() });
     let ports = Ports::beside(&running);
     let mut client = entries(ports.entries).await.unwrap();
-    let plan = BlockPlan { chain_version: CHAIN, slot: 1, parent_offset: 1, parent_id: [9; 32] };
+    let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id: [9; 32] };
     let mut encoder = BlockEncoder::new(plan);
     let sets = ["a.", "b", "b", "b.", "c", "c.", "d.", "e", "e.", "f.", "g."].map(|text| {
         let flags = if text.ends_with('.') { END_OF_BATCH } else { 0 };
@@ -287,6 +297,54 @@ async fn a_lost_set_holds_back_only_its_own_batch_and_none_comes_twice() {
             let entry = tokio::time::timeout(PATIENCE, client.message()).await.expect("a batch");
             assert_eq!(entry.unwrap().unwrap().entries, batch.as_bytes());
         }
+    }
+}
+
+/// Bug 12206. Each step sends sets, and names the batches that must follow. Set 0 is the header, and 3 the marker.
+#[tokio::test]
+async fn each_batch_of_entries_stays_on_its_side_of_a_marker() {
+    use keelway_fragment::alpenglow::{Marker, Parent};
+    type Step<'a> = (&'a [usize], &'a [usize]);
+    let cases: [(u64, &[Step]); 3] = [
+        (4, &[(&[0, 2, 3, 4], &[0, 3, 4]), (&[1, 5], &[5])]),
+        (8, &[(&[0, 1, 2, 4, 5], &[0, 1, 2]), (&[3], &[3, 4, 5])]),
+        // Solana allows no marker in this slot, so its hole is passed.
+        (13, &[(&[0, 1, 2, 4, 5], &[0, 1, 2, 5]), (&[3], &[3, 4, 5])]),
+    ];
+    let (_folder, socket, _) = socket();
+    let rules = keelway_types::Rules::Solana;
+    let mut node =
+        TestNode::with(keelway_log::Options { rules, ..keelway_log::Options::new(CHAIN, 1 << 30) });
+    let running = Running::ready(&socket, &node);
+    running.feed.follow_chain(|| keelway_stream::Present { tip: Some(1), ..Default::default() });
+    let ports = Ports::beside(&running);
+    let mut client = entries(ports.entries).await.unwrap();
+    let parent = Parent { slot: 0, id: [9; 32] };
+    let batch = |nth: usize| match nth {
+        0 => Marker::Header(parent).to_bytes(),
+        3 => Marker::UpdateParent(parent).to_bytes(),
+        _ => vec![nth as u8],
+    };
+    let mut step = async |slot, (sent, owed): Step| {
+        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id: [9; 32] };
+        let mut encoder = BlockEncoder::new(plan);
+        let sets = [0, 1, 2, 3, 4, 5].map(|nth| {
+            let plan = encoder.plan(Shape { k: 2, m: 2 }, END_OF_BATCH);
+            encoder.encode(&leader(), &plan, &batch(nth))
+        });
+        node.send(sent.iter().map(|&nth| &sets[nth]));
+        running.feed.committed();
+        for &nth in owed {
+            let entry = tokio::time::timeout(PATIENCE, client.message()).await.expect("a batch");
+            let entry = entry.unwrap().unwrap();
+            assert_eq!((entry.slot, entry.entries.to_vec()), (slot, batch(nth)));
+        }
+    };
+    for (slot, steps) in cases {
+        step(slot, steps[0]).await;
+        // A later slot's batch from beyond a hole comes after all that this slot will give.
+        step(slot + 1, (&[4, 5], &[5])).await;
+        step(slot, steps[1]).await;
     }
 }
 

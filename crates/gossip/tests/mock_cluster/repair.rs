@@ -116,6 +116,26 @@ fn an_older_block_that_nobody_has_does_not_let_an_outages_slots_end() {
     assert!(sim.holds.coming.contains(103));
 }
 
+/// Bug 12201.
+#[test]
+fn an_older_hole_does_not_wait_for_a_fill() {
+    let mut sim = Sim::new(0, &[10]);
+    (101..300).for_each(|slot| sim.lead(slot, 2, |_, _| slot == 105));
+    sim.run_until(10_000, |it| (101..105).all(|slot| it.has_block(slot)));
+    assert!(!sim.has_block(200));
+}
+
+/// Bug 12201.
+#[test]
+fn an_owed_slots_timer_stands_still_while_no_validator_can_be_asked() {
+    let mut sim = Sim::new(0, &[10]);
+    sim.validators[0].1 = Conduct::Down;
+    sim.run(6000);
+    (101..130).for_each(|slot| sim.lead(slot, 1, |_, _| slot != 101));
+    sim.run(31_000);
+    assert!(sim.holds.coming.contains(101));
+}
+
 #[test]
 fn a_live_set_does_not_wait_for_a_fill() {
     let mut sim = after_an_outage(&[10]);

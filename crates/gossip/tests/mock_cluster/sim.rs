@@ -178,7 +178,7 @@ impl Sim {
             slots,
             ..View::default()
         };
-        Lacks { view, owed }
+        Lacks { view, owed, ..Lacks::default() }
     }
 
     pub fn run(&mut self, ms: u64) {

@@ -5,6 +5,8 @@ use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
 use std::sync::{Arc, Mutex};
 
 use keelway_client::{Kind, Start};
+use keelway_fragment::alpenglow::{Marker, Parent};
+use keelway_fragment::{BlockEncoder, BlockPlan, END_OF_BATCH, END_OF_BLOCK, Shape};
 use serde_json::json;
 
 use crate::mock_rpc::{MockRpc, leader_of};
@@ -123,6 +125,81 @@ async fn a_node_joins_and_repairs_what_turbine_leaves_short_and_then_an_outage()
     cluster.assert_delivered(&rig).await;
     until(async || cluster.contact().unwrap().outset_us > contact.outset_us).await;
     assert_eq!(cluster.contact().unwrap().key, contact.key);
+}
+
+/// The events from the start of the log, up to the first that is `the_last`.
+async fn events_until(rig: &Rig, the_last: impl Fn(&Kind) -> bool) -> Vec<Kind> {
+    let (mut stream, mut events) = (rig.client.subscribe(Start::Oldest), Vec::new());
+    while !events.last().is_some_and(&the_last) {
+        let event = tokio::time::timeout(PATIENCE, stream.next()).await.expect("the last event");
+        events.extend(event.unwrap().kind);
+    }
+    events
+}
+
+/// Bugs 12201 and 11034.
+#[tokio::test]
+async fn a_slot_that_has_ended_is_still_asked_for_and_comes_late() {
+    let mut cluster = Cluster::start();
+    let (rig, _) = cluster.start_node();
+    cluster.assert_delivered(&rig).await;
+    let mut withheld = cluster.state.lock().unwrap().1.clone();
+    withheld.add(&leader_of(231), CHAIN, 231, 2);
+    let sets = withheld.sets.remove(&231).unwrap();
+    cluster.state.lock().unwrap().1 = withheld;
+    cluster.make(232..240);
+    rig.until(|it| it.blocks == 14).await;
+    while rig.until(|_| true).await.chain.unwrap().gaps == 0 {
+        let next = cluster.made.last_key_value().unwrap().0 + 1;
+        cluster.make(next..=next);
+        rig.until(|it| it.last_block_slot == Some(next)).await;
+    }
+    cluster.state.lock().unwrap().1.sets.insert(231, sets);
+    events_until(&rig, |it| matches!(it, Kind::Late(late) if late.slot == 231)).await;
+}
+
+/// Bug 12202.
+#[tokio::test]
+async fn a_slot_that_is_made_again_under_alpenglow_gets_that_block_and_no_conflict() {
+    let cluster = Cluster::start();
+    let (rig, _) = cluster.start_node();
+    cluster.assert_delivered(&rig).await;
+    let plan = BlockPlan { chain_version: CHAIN, slot: 230, parent_offset: 2, parent_id: [7; 32] };
+    let header = Marker::Header(Parent { slot: 228, id: [7; 32] }).to_bytes();
+    let mut encoder = BlockEncoder::new(plan);
+    let batches = [(header, END_OF_BATCH), (vec![1; 900], END_OF_BATCH), (vec![2], END_OF_BLOCK)];
+    let sets = batches.map(|(batch, flags)| {
+        let plan = encoder.plan(Shape::STANDARD, flags);
+        encoder.encode(&leader_of(230), &plan, &batch)
+    });
+    let shreds = Vec::from_iter(sets.iter().map(|set| set.fragments.clone()));
+    cluster.state.lock().unwrap().1.sets.insert(230, shreds.clone());
+    until(async || cluster.contact().is_some()).await;
+    let turbine = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for shred in shreds.iter().flat_map(|set| &set[30..36]) {
+        turbine.send_to(shred, cluster.contact().unwrap().tvu).unwrap();
+    }
+    let status = rig.until(|it| it.chain.as_ref().is_some_and(|it| it.late_blocks == 1)).await;
+    assert!(status.conflicts.values().all(|&count| count == 0), "{status:?}");
+    cluster.state.lock().unwrap().1.sets.remove(&230);
+    let id = String::from_iter(sets[2].root.iter().map(|byte| format!("{byte:02x}")));
+    let text = rig.output_of(&format!("fetch 230 {id} --json"));
+    assert!(text.contains("alpenglow_id"), "{text}");
+}
+
+/// Bug 12203.
+#[tokio::test]
+async fn a_restart_needs_no_rpc_to_find_the_validators() {
+    let mut cluster = Cluster::start();
+    let (mut rig, _) = cluster.start_node();
+    cluster.assert_delivered(&rig).await;
+    let stored = rig.folder.path().join("data/solana-validators");
+    until(async || stored.exists()).await;
+    rig.kill();
+    cluster.rpc.state().more_nodes.clear();
+    cluster.make(231..235);
+    rig.restart();
+    cluster.assert_delivered(&rig).await;
 }
 
 #[tokio::test]

@@ -196,6 +196,26 @@ async fn the_root_follows_the_finalized_slot_unless_a_host_sets_it() {
     assert_eq!(rig.client.set_root(None).await.unwrap().root, Some(270));
 }
 
+/// Bug 12208.
+#[tokio::test]
+async fn the_finalized_slot_hides_no_hole_that_a_follower_needs() {
+    let rpc = MockRpc::at(300);
+    let mut rig = start(&[&rpc]);
+    rig.until(|it| tip(it) == 300 && last_slot(it) >= 300).await;
+    for slot in (280..300).filter(|&slot| slot != 283) {
+        rig.deliver(&leader_of(slot), slot).await;
+    }
+    rpc.state().finalized = Some(290);
+    let needed =
+        |it: &NodeStatus| it.chain.clone().filter(|it| it.ancestor_needed)?.missing_ancestor;
+    rig.until(|it| it.window.unwrap().root == Some(290) && needed(it).is_none()).await;
+    let mut follower = rig.client.follow(Inventory::from_slot(280));
+    follower.next_batch().await.unwrap();
+    rig.until(|it| needed(it) == Some(283)).await;
+    drop(follower);
+    rig.until(|it| needed(it).is_none()).await;
+}
+
 #[tokio::test]
 async fn another_chain_is_refused_also_after_a_restart_until_the_log_is_reset() {
     let rpc = MockRpc::at(10);

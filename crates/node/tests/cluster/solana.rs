@@ -338,7 +338,13 @@ async fn an_observer_takes_its_upstreams_rules_and_is_unready_until_it_has_them(
     rig.stop(1);
     rig.observe(1, &[0]);
     rig.until_ready().await;
+    // Bug 12204: only a block that is logged from now on goes by those rules.
     let fetched = rig.nodes[&1].fetch_block(TIP - 5, moved.block.id()).await.unwrap();
+    check_moved(&fetched.block, moved, kept);
+    let new = Led::new(TIP - 3, blocks.last(), Quirks::default());
+    rig.nodes[&0].submit_fragments(new.block.fragments()).await.unwrap();
+    follow_until(&rig.nodes[&1], Inventory::from_slot(TIP - 3), TIP - 3).await;
+    let fetched = rig.nodes[&1].fetch_block(TIP - 3, new.block.id()).await.unwrap();
     assert_eq!(fetched.block.alpenglow, None);
 }
 
@@ -354,11 +360,11 @@ fn outline(events: &[FollowKind], slot: u64) -> Vec<String> {
 }
 
 fn block_in(events: &[FollowKind], slot: u64) -> &proto::Block {
-    let of_slot = |event| match event {
-        &FollowKind::Block(ref block) if block.slot == slot => Some(block),
+    let mut blocks = events.iter().filter_map(|event| match event {
+        FollowKind::Block(block) => Some(block),
         _ => None,
-    };
-    events.iter().rev().find_map(of_slot).expect("its block")
+    });
+    blocks.rfind(|block| block.slot == slot).expect("its block")
 }
 
 fn part_of(led: &Led, sets: std::ops::Range<usize>) -> Block {
@@ -438,19 +444,20 @@ async fn a_tower_slots_other_version_accuses_nobody_until_the_chain_goes_on_unde
         let tower = Quirks { lacks_header: true, ..Quirks::default() };
         let discarded = Led::new(slot, None, tower);
         node.submit_fragments(discarded.block.fragments()).await.unwrap();
+        let until_block =
+            |last| events_until(node, move |it| matches!(it, Kind::Block(it) if it.slot == last));
+        until_block(slot).await;
         let remade = Led::new(slot, None, Quirks { more_sets: 2, ..Quirks::default() });
         _ = node.submit_fragments(remade.block.fragments()).await;
         let quirks = Quirks { lacks_header: goes_on_under_tower, ..Quirks::default() };
-        let later = [10, 11].map(|nth| Led::new(slot + nth, None, quirks));
-        for led in &later {
-            node.submit_fragments(led.block.fragments()).await.unwrap();
+        let mut is_accused = Vec::new();
+        for later in [1, 10, 11].map(|nth| slot + nth) {
             node.flush().await.unwrap();
+            node.submit_fragments(Led::new(later, None, quirks).block.fragments()).await.unwrap();
+            let events = until_block(later).await;
+            let accuses = |it: &Kind| matches!(it, Kind::Conflict(it) if it.slot == slot);
+            is_accused.push(events.iter().any(accuses));
         }
-        let events = events_until(node, |it| matches!(it, Kind::Block(it) if it.slot == slot + 11));
-        let conflicts = events
-            .await
-            .into_iter()
-            .filter(|it| matches!(it, Kind::Conflict(it) if it.slot == slot));
-        assert_eq!(conflicts.count(), usize::from(goes_on_under_tower));
+        assert_eq!([is_accused[0], is_accused[2]], [false, goes_on_under_tower]);
     }
 }

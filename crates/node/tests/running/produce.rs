@@ -105,6 +105,26 @@ impl Call {
     }
 }
 
+/// Bug 12205.
+#[tokio::test]
+async fn a_parent_may_be_named_by_its_alpenglow_id() {
+    use keelway_fragment::alpenglow::{Marker, Parent};
+    let mut rig = Rig::new(1);
+    rig.settings.rules = Some(keelway_types::Rules::Solana);
+    let node = start(&rig).await;
+    let produce = async |begin, bytes: &[u8]| {
+        let request = ProduceRequest { begin: Some(begin), ..data(bytes, true) };
+        let (_, id) = Call::open(&rig, request).await.finish(&rig.leader).await;
+        <[u8; 32]>::try_from(&id.unwrap()[..]).unwrap()
+    };
+    let header = Marker::Header(Parent { slot: TIP - 10, id: [9; 32] }).to_bytes();
+    let id = produce(begin(&rig, TIP - 9), &header).await;
+    let ids = node.fetch_block(TIP - 9, id).await.unwrap().block.alpenglow.unwrap();
+    let parent = Some(BlockRef { slot: TIP - 9, id: ids.id });
+    let child = produce(ProduceBegin { parent, ..begin(&rig, TIP - 8) }, b"child").await;
+    assert_eq!(node.fetch_block(TIP - 8, child).await.unwrap().block.parent_id[..], id);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Crash {
     Host,

@@ -60,8 +60,14 @@ impl Sequencer {
     /// Whether a closed slot's proof adds nothing to a doubt that it has or had.
     pub(super) fn may_be_of_switch(&self, proof: &CheckedProof) -> bool {
         let slot = proof.key().slot;
-        (self.is_in_doubt(slot) || self.switch.remade.contains(slot))
+        (self.is_in_doubt(slot) || self.may_be_remade(slot))
             && may_be_of_two_blocks(proof.kind(), proof.fragments())
+    }
+
+    /// The log says only that a slot's block was replaced in an earlier run, and not why.
+    pub(super) fn may_be_remade(&self, slot: u64) -> bool {
+        self.rules == Rules::Solana
+            && (self.switch.remade.contains(slot) || self.late.new_leader_at(slot).is_some())
     }
 
     /// Puts the slot in doubt if the switch could explain the conflict that these fragments show. Returns whether it did.

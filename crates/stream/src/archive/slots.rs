@@ -76,6 +76,16 @@ impl Slots {
         self.lowest_unclosed(0).into_iter().chain(self.lowest_closed).min()
     }
 
+    pub fn open(&self) -> Vec<u64> {
+        let is_open = |row: &Row| row.latest().is_some_and(|it| it.ending().is_none());
+        self.unclosed
+            .by_slot()
+            .iter()
+            .filter(|(_, row)| is_open(row))
+            .map(|(&slot, _)| slot)
+            .collect()
+    }
+
     pub fn lowest_unclosed(&self, first: u64) -> Option<u64> {
         self.unclosed.by_slot().range(first..).next().map(|(&slot, _)| slot)
     }

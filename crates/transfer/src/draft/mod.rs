@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use keelway_fragment::alpenglow::Alpenglow;
 use keelway_fragment::running_root::RunningRoot;
-use keelway_fragment::{PublicKey, Root, SignedChecksum, SignedSet, WholeSet};
+use keelway_fragment::{ProvenData, PublicKey, Root, SignedChecksum, SignedSet, WholeSet};
 use keelway_ledger::{LedgerError, torn_sets};
 use keelway_sequencer::Arrival;
 use keelway_stream::archive::{Archive, Holdings};
@@ -305,6 +305,21 @@ impl Draft {
         work.log_error = work.add_from_log(&self.source.drafts.archive, self.slot()).err();
         *self.wanted.lock() = work.wanted();
         gain
+    }
+
+    /// Adds what it lacks of a whole block that one of Solana's validators gave. It waits for the disk.
+    pub fn add_download(&self, giver: PublicKey, sets: &[ProvenData]) {
+        let Some(work) = &mut *self.work.lock() else { return };
+        let may_guess = work.guessers.may_guess(Some(&giver));
+        for set in sets.iter().rev() {
+            match set.signed() {
+                Some(set) => _ = work.add_signed(&set, may_guess),
+                None if work.to_log.is_none() => _ = work.add(set, may_guess),
+                None => break,
+            }
+        }
+        work.drop_wrong_guess(&self.source.drafts.archive);
+        *self.wanted.lock() = work.wanted();
     }
 
     /// Call it when no peer gives more. If the sets so far rest on a guess, it drops them. Returns whether all

@@ -13,8 +13,17 @@ use crate::commands::findings::Finding;
 use crate::commands::quoted;
 
 /// The data folder itself, and the node's files at its top.
-const AT_THE_TOP: [&str; 8] =
-    ["", "takeover", "begun-slots", "addresses", "relayed", "host-pace", "reserve", EPOCH_FOLDER];
+const AT_THE_TOP: [&str; 9] = [
+    "",
+    "takeover",
+    "begun-slots",
+    "addresses",
+    "relayed",
+    "host-pace",
+    "reserve",
+    "solana-validators",
+    EPOCH_FOLDER,
+];
 
 pub fn check(data_dir: &Path) -> Finding {
     match check_files(data_dir) {

@@ -2,7 +2,7 @@
 //!
 //! A crash during a commit and damage just after it leave the same bytes. So each commit has a copy
 //! elsewhere in its file, and readers see the commit only once both are durable. A faulty commit
-//! without a copy can then be discarded.
+//! without a copy can then be discarded. A [faulty copy](crate::faulty_copy) may still speak for it.
 //!
 //! The copy holds its commit without the [replaceable](crate::Log::append_replaceable) blobs, and one sync
 //! covers both. So a crash can leave a faulty commit with a copy too. A start puts that commit back, and calls
@@ -25,7 +25,9 @@ use crate::{BLOCK_BYTES, Blocks, Position};
 const MOST_SLOTS: u64 = 12;
 /// This is enough for a commit of 90 sets.
 const MOST_SLOT_BLOCKS: u64 = 8;
-const HEAD_BYTES: usize = SUM_BYTES + size_of::<Secret>() + size_of::<u32>();
+pub const MOST_SLOT_BYTES: usize = MOST_SLOT_BLOCKS as usize * BLOCK_BYTES;
+/// Its checksum, the log's secret and its length.
+pub const HEAD_BYTES: usize = SUM_BYTES + size_of::<Secret>() + size_of::<u32>();
 
 /// A commit copy holds this much of the start of a replaceable blob. In a set that is the signature, of which
 /// a peer may have another.
@@ -172,8 +174,7 @@ impl CommitCopy {
     pub fn stated_len(secret: Secret, bytes: &[u8]) -> Option<usize> {
         let (stated, len): (Secret, u32) =
             borsh::from_slice(bytes.get(SUM_BYTES..HEAD_BYTES)?).ok()?;
-        let most = MOST_SLOT_BLOCKS as usize * BLOCK_BYTES;
-        Some(len as usize).filter(|&len| stated == secret && len <= most)
+        Some(len as usize).filter(|&len| stated == secret && len <= MOST_SLOT_BYTES)
     }
 
     pub fn parse(secret: Secret, position: Position, bytes: &[u8]) -> Option<Self> {

@@ -12,7 +12,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::commit_copy::{CommitCopy, Ring};
+use crate::commit_copy::{CommitCopy, MOST_SLOT_BYTES, Ring};
+use crate::faulty_copy::{FaultyCopy, SECTOR_BYTES};
 use crate::folder::SegmentFile;
 use crate::format::{
     COMMIT_HEAD_BYTES, CommitHead, Extent, FOLLOWS_UNSYNCED, RecordHead, RecordKind, SUM_BYTES,
@@ -22,8 +23,6 @@ use crate::{BLOCK_BYTES, LogError, Position, receipts};
 
 /// A restart waits for each of these reads in turn, so they are few.
 const CHUNK_BYTES: usize = 4 << 20;
-/// The least that a drive writes at once.
-const SECTOR_BYTES: usize = 512;
 
 /// A faulty commit, as its copy mends it.
 pub struct PutBack {
@@ -60,6 +59,8 @@ pub struct Scan<'a> {
     ring: Option<Ring>,
     /// By their offsets.
     commit_copies: BTreeMap<u32, CommitCopy>,
+    /// The slots that start like a copy and fail its checksum, each with its commit's start if that is certain.
+    faulty_copies: BTreeMap<u32, Option<u32>>,
     is_beside_writer: bool,
     /// Whether faulty commits are put back from their copies, and those that were.
     puts_back: bool,
@@ -161,6 +162,7 @@ impl<'a> Scan<'a> {
             unreadable: Vec::new(),
             ring: None,
             commit_copies: BTreeMap::new(),
+            faulty_copies: BTreeMap::new(),
             is_beside_writer: false,
             puts_back: false,
             put_back: Vec::new(),
@@ -230,6 +232,7 @@ impl<'a> Scan<'a> {
         while self.walk_commit()? {}
         let knew_commit_copy = self.commit_copy_of(self.end).is_some();
         self.find_heads()?;
+        self.mend_commit_copy(self.end)?;
         // The faulty commit may be the one that holds the ring, which hides its copy until now.
         match !knew_commit_copy && self.commit_copy_of(self.end).is_some() {
             true => self.walk_to_fault(),
@@ -244,16 +247,50 @@ impl<'a> Scan<'a> {
     }
 
     fn note_commit_copy(&mut self, offset: u32, bytes: &[u8]) {
-        let (secret, segment) = (self.file.folder.secret, self.file.segment);
+        let secret = self.file.folder.secret;
         let Some(commit_copy) = CommitCopy::parse(secret, self.file.at(offset), bytes) else {
-            return;
+            let faulty = FaultyCopy::new(secret, self.file.at(offset), bytes);
+            return self.faulty_copies.extend(faulty.map(|it| (offset, it.commit_start())));
         };
+        self.add_commit_copy(offset, commit_copy);
+    }
+
+    fn add_commit_copy(&mut self, offset: u32, commit_copy: CommitCopy) {
+        let (secret, segment) = (self.file.folder.secret, self.file.segment);
+        self.faulty_copies.remove(&offset);
         if let Some(head) = commit_copy.head(secret, segment)
             && u64::from(commit_copy.commit.end) <= self.size
         {
             self.durable_end = self.durable_end.max(head.durable_end(commit_copy.commit.start));
         }
         self.commit_copies.insert(offset, commit_copy);
+    }
+
+    /// For a faulty commit without a sound copy. It fails if both are damaged beyond mending, since readers may have
+    /// seen that commit. Beside a writer, a faulty copy may only be in the middle of its write.
+    fn mend_commit_copy(&mut self, start: u32) -> Result<(), LogError> {
+        if !self.puts_back || self.is_beside_writer || self.commit_copy_of(start).is_some() {
+            return Ok(());
+        }
+        let file = self.file;
+        let others = self.faulty_copies.iter().filter(|(_, of)| of.is_none_or(|it| it == start));
+        for offset in Vec::from_iter(others.map(|(&offset, _)| offset)) {
+            let slot = file.read(offset, MOST_SLOT_BYTES)?;
+            let Some(faulty) = FaultyCopy::new(file.folder.secret, file.at(offset), &slot) else {
+                continue;
+            };
+            let Some(len) = faulty.commit_bytes(start) else { continue };
+            let commit = self.bytes(start, len)?;
+            match faulty.mend(&commit) {
+                Some(commit_copy) => self.add_commit_copy(offset, commit_copy),
+                None if commit.len() >= len && faulty.is_damaged(start, &commit) => {
+                    return Err(file.folder.damaged(file.at(start)));
+                }
+                None => {}
+            }
+        }
+        self.may_be_whole |= self.commit_copy_of(start).is_some();
+        Ok(())
     }
 
     /// No checksum shows that a commit copy was misread, since a slot may be empty or torn.
@@ -281,7 +318,9 @@ impl<'a> Scan<'a> {
 
     /// The offsets of the copies of commits from `end` on. They would speak for whatever is there next.
     pub fn stale_commit_copies(&self) -> impl Iterator<Item = u32> {
-        self.commit_copies.iter().filter(|(_, it)| it.commit.start >= self.end).map(|(&at, _)| at)
+        let sound = self.commit_copies.iter().map(|(&at, it)| (at, Some(it.commit.start)));
+        let all = sound.chain(self.faulty_copies.iter().map(|(&at, &start)| (at, start)));
+        all.filter(|&(_, start)| start >= Some(self.end)).map(|(at, _)| at)
     }
 
     /// Takes in the commit at `end`, if all its heads and metas are sound. A drive can misread what it
@@ -295,6 +334,7 @@ impl<'a> Scan<'a> {
             read = self.read_commit()?;
         }
         if read.is_none_or(|(_, blobs_match)| !blobs_match) {
+            self.mend_commit_copy(start)?;
             if self.may_be_in_flight(start) {
                 (read, self.may_be_whole) = (None, false);
             } else if let Some(next) = self.put_back(read.is_none())? {
@@ -423,10 +463,9 @@ impl<'a> Scan<'a> {
                 self.torn_heads.push(offset);
             }
             let block = self.bytes(offset, COMMIT_HEAD_BYTES)?;
-            if let Some(len) = CommitCopy::stated_len(self.file.folder.secret, &block) {
-                let bytes = self.bytes(offset, len)?;
-                self.note_commit_copy(offset, &bytes);
-            }
+            let len = CommitCopy::stated_len(self.file.folder.secret, &block).unwrap_or(0);
+            let bytes = self.bytes(offset, len)?;
+            self.note_commit_copy(offset, &bytes);
         }
         Ok(())
     }

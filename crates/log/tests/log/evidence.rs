@@ -112,3 +112,100 @@ fn a_commit_copy_that_is_misread_once_still_speaks_for_its_commit() {
         }
     }
 }
+
+/// A killed log whose last commit readers have seen, and whose copy takes two sectors.
+struct Shown {
+    disk: SimDisk,
+    commit: Range<u32>,
+    /// The commit's heads, metas and small blobs, and one byte of each set.
+    commit_bytes: Vec<u32>,
+    copy: Range<u32>,
+}
+
+fn shown(earlier_commits: usize, syncs: Syncs) -> Shown {
+    let disk = SimDisk::new(1);
+    let mut log = start(&disk).unwrap();
+    log.write_commit_copies(syncs);
+    let (mut commit, mut commit_bytes) = (0..0, Vec::new());
+    for number in 0..=earlier_commits as u8 {
+        let sets = [1, 2].map(|_| {
+            let set = log.append_replaceable(&[number; 120], vec![2; 3000].into()).offset();
+            log.append(&[number; 90], "proof".into());
+            set
+        });
+        log.commit().unwrap();
+        commit = commit.end..log.reader().end().offset();
+        let heads = sets
+            .into_iter()
+            .flat_map(|set| [0, 9, 17, 60, 150, 2000, 3145, 3254].map(|it| set + it));
+        commit_bytes =
+            [0, 12, 17, 30].map(|it| commit.start + it).into_iter().chain(heads).collect();
+    }
+    disk.kill();
+    let bytes = disk.open(&segment_name(0)).unwrap().read(0, commit.end as usize).unwrap();
+    let head = &bytes[commit.start as usize..][..36];
+    let is_copy = |&at: &usize| bytes[at + 40..].starts_with(head);
+    let at = (0..bytes.len()).step_by(BLOCK_BYTES).find(is_copy).unwrap();
+    let len = u32::from_le_bytes(*bytes[at + 16..].first_chunk().unwrap());
+    Shown { disk, commit, commit_bytes, copy: at as u32..at as u32 + len }
+}
+
+impl Shown {
+    fn change(&self, offsets: Range<u32>, change: impl Fn(u8) -> u8) {
+        let file = self.disk.open(&segment_name(0)).unwrap();
+        let mut blocks = Blocks::zeroed(self.commit.end as usize);
+        blocks.copy_from_slice(&file.read(0, self.commit.end as usize).unwrap());
+        offsets.for_each(|at| blocks[at as usize] = change(blocks[at as usize]));
+        file.write_durably(0, &blocks).unwrap();
+    }
+}
+
+/// Bug 11006.
+#[test]
+fn a_bad_bit_in_a_commit_and_another_in_its_copy_erase_nothing() {
+    for (earlier_commits, syncs) in [(0, Syncs::One), (14, Syncs::One), (3, Syncs::Two)] {
+        let it = shown(earlier_commits, syncs);
+        let intact = it.disk.snapshot();
+        for (in_copy, &in_commit) in it.copy.clone().zip(it.commit_bytes.iter().cycle()) {
+            it.disk.rollback(&intact);
+            [in_commit, in_copy]
+                .iter()
+                .for_each(|&at| it.change(at..at + 1, |byte| byte ^ 1 << (at % 8)));
+            let damage = format!("{earlier_commits} commits, bytes {in_commit} and {in_copy}");
+            is_refused(&it.disk, it.commit.end, &damage);
+        }
+    }
+}
+
+/// Bug 11006.
+#[test]
+fn a_lost_commit_with_a_bad_bit_in_its_copy_and_bad_bytes_in_both_erase_nothing() {
+    let it = shown(14, Syncs::One);
+    let intact = it.disk.snapshot();
+    for at in it.copy.clone().step_by(7) {
+        it.disk.rollback(&intact);
+        it.change(it.commit.clone(), |_| 0);
+        it.change(at..at + 1, |byte| byte ^ 4);
+        is_refused(&it.disk, it.commit.end, &format!("all, and byte {at}"));
+    }
+    for at in [0, 8, 17, 20, 40, 100, 200, 400, 600, 700].map(|at| it.copy.start + at) {
+        it.disk.rollback(&intact);
+        it.change(it.commit.start + 2000..it.commit.start + 2100, |byte| !byte);
+        it.change(at..at + 2, |byte| !byte);
+        is_refused(&it.disk, it.commit.end, &format!("a set, and two bytes at {at}"));
+    }
+}
+
+#[test]
+fn a_power_cut_that_tears_a_commit_and_its_copy_is_no_damage() {
+    let it = shown(14, Syncs::One);
+    let intact = it.disk.snapshot();
+    for (of_commit, of_copy) in (0..13).flat_map(|sector| [(sector, 0), (sector, 1)]) {
+        it.disk.rollback(&intact);
+        for at in [it.commit.start + 512 * of_commit, it.copy.start + 512 * of_copy] {
+            it.change(at..at + 512, |_| 0);
+        }
+        let end = start(&it.disk).unwrap().reader().end().offset();
+        assert!([it.commit.start, it.commit.end].contains(&end));
+    }
+}

@@ -36,6 +36,11 @@ impl Ancestry {
         &self.doubt
     }
 
+    /// Owes these slots in doubt.
+    pub fn doubt_all(&mut self, slots: Range<u64>) {
+        self.doubt.slots.insert_run(slots);
+    }
+
     /// Ends the doubt about these slots, once the reader is known to have been told of each.
     pub fn dismiss_doubt(&mut self, slots: RangeInclusive<u64>) {
         self.doubt.slots.remove_slots(slots);

@@ -90,8 +90,8 @@ impl Head {
 
     /// The slots that have surely had a verdict or were in a gap.
     pub fn recorded(&self) -> SlotSet {
-        let (mut slots, before) = (self.finished(), &self.before);
-        slots.remove_run(0..before.closed.exact_from().max(before.missed.gaps.exact_from()));
+        let mut slots = self.finished();
+        slots.remove_run(0..self.before.exact_from());
         slots
     }
 

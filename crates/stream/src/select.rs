@@ -63,7 +63,13 @@ pub(crate) fn select(
 ) -> Result<Option<proto::Event>, Fault> {
     let Logged { seq, unix_us, .. } = *logged;
     let choice = if is_wanted(cursor, logged) {
-        choose(log, run, archive, trimmed, cursor, logged)?
+        let choice = choose(log, run, archive, trimmed, cursor, logged)?;
+        match logged.event {
+            Event::Gap { start, end } if start < end => cursor.doubt_forgotten_of(start..=end - 1),
+            Event::Abandoned { slot, .. } => cursor.doubt_forgotten_of(slot..=slot),
+            _ => {}
+        }
+        choice
     } else {
         Choice::Skip
     };

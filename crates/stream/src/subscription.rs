@@ -92,6 +92,8 @@ pub struct Subscription {
     floor: u64,
     floor_as_of: Position,
     unread: Unread,
+    /// [`Self::filled_below`], and the log's segments when that was read.
+    filled_below: (std::ops::Range<u64>, u64),
     /// The next batch is the first of a live start. It has only the cursor, however much was logged before.
     is_starting_live: bool,
     if_too_old: IfTooOld,
@@ -218,6 +220,7 @@ impl Subscription {
             floor: head.final_below,
             floor_as_of,
             unread,
+            filled_below: (0..0, 0),
             is_starting_live: *start == Start::Live,
             if_too_old,
             tip: now.tip,
@@ -423,6 +426,9 @@ impl Subscription {
     /// Asks the log how the slots of a doubt ended. Returns whether it could tell of any.
     fn settles_by_log(&mut self, log: &LogReader, loss: &Loss) -> Result<bool, Fault> {
         let Loss::Doubt(slots) = loss else { return Ok(false) };
+        if self.cursor.has_closed(slots) {
+            return Ok(false);
+        }
         let head = loop {
             match Head::read(log) {
                 Err(Fault::Overtaken) => {}
@@ -467,6 +473,12 @@ impl Subscription {
                     return Ok(false);
                 };
                 event.slot().inspect(|&slot| self.recheck.look_again(slot));
+                if let keelway_types::Event::Gap { start, .. } = event
+                    && self.cursor.may_border_on_filled_holes(start)
+                {
+                    let filled_below = self.filled_below(log)?;
+                    self.cursor.doubt_filled_holes(start, filled_below);
+                }
                 let archive = &self.recheck.archive;
                 if let Some(event) =
                     select(log, self.run, archive, &self.unread.trimmed, &mut self.cursor, &logged)?
@@ -482,6 +494,17 @@ impl Subscription {
             _ => {}
         }
         Ok(true)
+    }
+
+    /// See [`SequencerSnapshot::filled_below`]. Thousands of gaps may ask in a row.
+    fn filled_below(&mut self, log: &LogReader) -> Result<u64, Fault> {
+        let segments = log.segments();
+        if self.filled_below.0 != segments {
+            let newest = Checkpoint::read(log, segments.end - 1)?.sequencer;
+            let slot = newest.filled_below(&oldest_checkpoint(log)?.1.sequencer);
+            self.filled_below = (segments, slot);
+        }
+        Ok(self.filled_below.1)
     }
 
     /// A reload may have corrected a leader since the subscription opened.

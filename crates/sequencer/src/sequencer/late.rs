@@ -224,7 +224,8 @@ impl Sequencer {
         let trimmed_below = trimmed_below.min(self.logged_host().0.root.unwrap_or(u64::MAX));
         self.begins_at = trimmed_below.max(self.begins_at);
         self.recalled.page.slots.remove_run(0..self.begins_at);
-        // A filled hole counts as ended, so it would get no gap. No coming block can name these as its parent.
+        // A filled hole counts as ended, so it gets no gap. Only a missed block can name these as its parent, and
+        // consumers allow for that: see `SequencerSnapshot::filled_below`.
         let out_of_reach = self.begins_at.saturating_sub(u16::MAX.into());
         // The fill of a long outage trims its own gap, so a run of wanted slots is kept while its end is in reach.
         let in_reach = self.late.wanted.runs().find(|run| *run.end() >= out_of_reach);

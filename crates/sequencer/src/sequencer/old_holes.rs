@@ -40,7 +40,7 @@ pub(super) struct Pages {
     /// The segments whose checkpoints have one.
     pub segments: BTreeSet<u64>,
     /// A lower slot that is wanted stays so. An older page may list it as unnamed.
-    wanted_from: u64,
+    pub wanted_from: u64,
     /// This checkpoint's own.
     page: Page,
 }

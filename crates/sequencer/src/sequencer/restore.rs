@@ -70,6 +70,19 @@ impl SequencerSnapshot {
         slots
     }
 
+    /// Holes from this slot on are still holes in [`Self::closed`] and the gaps. Lower ones may have been filled in for room.
+    pub fn exact_from(&self) -> u64 {
+        self.closed.exact_from().max(self.missed.gaps.exact_from())
+    }
+
+    /// The same more closely, for the newest snapshot of a log that begins with `oldest`. A hole is filled only once no
+    /// block of the log, or none above the paged holes, can name it. A missed block still can, and it then gets no gap.
+    pub fn filled_below(&self, oldest: &Self) -> u64 {
+        let paged = self.late.as_ref().map_or(0, |late| late.pages.wanted_from);
+        let reach = oldest.highest_begun().unwrap_or(0).max(paged).saturating_sub(u16::MAX.into());
+        reach.min(self.exact_from())
+    }
+
     /// The highest slot with a record before this point.
     pub fn highest_begun(&self) -> Option<u64> {
         self.open.last().max(self.ended.last()).max(self.closed.last())

@@ -189,6 +189,15 @@ impl Cursor {
         // As open slots, each of them is abandoned instead.
         current.into_iter().for_each(|slot| _ = self.open.entry(slot).or_default());
         lost.into_iter().for_each(|run| self.unavailable.insert_slots(run));
+        // The gaps that it skips may have named holes that the cursor has filled.
+        let forgotten = lacked_before(before).runs().map(|run| self.forgotten_among(run));
+        let ends = forgotten.filter_map(|slots| Some(slots.first()?..slots.last()? + 1));
+        if let Some(slots) = ends.reduce(|lowest, next| lowest.start..next.end) {
+            // Only closed slots are not taken for told once the log is found to have ended them.
+            let ended = Vec::from_iter(self.ancestry.ended().within(slots.clone()));
+            self.closed.insert_runs(ended);
+            self.tell_in_doubt(slots);
+        }
         // Other slots that are open at this checkpoint can't be given from index 0 either. They began
         // before the consumer's start, so they are closed without an event.
         for slot in before.open.runs().flatten() {
@@ -256,6 +265,11 @@ impl Cursor {
         }
     }
 
+    /// Whether all of these slots are closed, so that no log can settle a doubt about them.
+    pub(crate) fn has_closed(&self, slots: &RangeInclusive<u64>) -> bool {
+        self.closed.holes(*slots.start()..slots.end().saturating_add(1)).next().is_none()
+    }
+
     /// Settles what the log can of a doubt about these slots, and returns whether that is anything.
     /// It has surely ended the `recorded` slots, and has ended none but the `finished` ones.
     pub(crate) fn settle_doubt(
@@ -293,6 +307,51 @@ impl Cursor {
 
     pub(crate) fn has_left_a_log(&self) -> bool {
         self.blockless.has_left_a_log
+    }
+
+    /// Notes that a log has ended these slots without a block. A closed one would pass for a repeat. But the cursor may
+    /// only have filled in its hole, so the consumer is told in doubt of those that it is not known to have heard of.
+    pub(crate) fn doubt_forgotten_of(&mut self, slots: RangeInclusive<u64>) {
+        let forgotten = self.forgotten_among(slots);
+        let closed = forgotten.within(0..u64::MAX).flat_map(|run| self.closed.within(run));
+        Vec::from_iter(closed).into_iter().for_each(|run| self.tell_in_doubt(run));
+    }
+
+    /// The owed ones of these slots that count as ended, though the cursor has forgotten whether an event named them.
+    fn forgotten_among(&self, slots: RangeInclusive<u64>) -> SlotSet {
+        let first = self.ancestry.floor().max(*slots.start());
+        let end = self.ancestry.forgotten_below().min(slots.end().saturating_add(1));
+        if first >= end {
+            return SlotSet::default();
+        }
+        let mut forgotten = SlotSet::from_runs(self.ancestry.ended().within(first..end));
+        let named = [&self.blockless.slots, &self.blockless.before_start];
+        let named = named.into_iter().flat_map(|runs| runs.overlapping(&slots).cloned());
+        let open = self.open.range(slots.clone()).map(|(&slot, _)| slot..=slot);
+        named.chain(open).for_each(|run| forgotten.remove_slots(run));
+        forgotten
+    }
+
+    fn tell_in_doubt(&mut self, slots: Range<u64>) {
+        self.ancestry.doubt_all(slots.clone());
+        self.unavailable.insert_run(slots);
+    }
+
+    /// Whether the log may have filled in holes next to a gap that begins here. It does so only far behind. With one
+    /// seat an outage is one wide hole, which it keeps. With several, it is the narrowest hole of each round.
+    pub(crate) fn may_border_on_filled_holes(&self, slot: u64) -> bool {
+        let newest = self.ancestry.ended().last().unwrap_or(0);
+        self.seats.at(slot) > 1
+            && self.ancestry.anchor_under(slot) < newest.saturating_sub(u16::MAX.into())
+    }
+
+    /// Notes a logged gap that begins at `slot`, in a log that may have filled in its holes below `filled_below`.
+    /// The missed blocks may go on among those, where the log's own search for them has stopped.
+    pub(crate) fn doubt_filled_holes(&mut self, slot: u64, filled_below: u64) {
+        let filled = self.ancestry.floor()..filled_below;
+        if self.ancestry.anchor_under(slot) < filled_below && !filled.is_empty() {
+            self.tell_in_doubt(filled);
+        }
     }
 
     /// What a logged gap means for the consumer, lowest slots first.

@@ -2,6 +2,7 @@
 
 mod ancestors;
 mod changed_log;
+mod forgetting;
 mod gaps;
 mod late;
 mod moving;

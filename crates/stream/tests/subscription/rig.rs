@@ -83,6 +83,8 @@ pub struct TestNode {
     options: Options,
     now: Now,
     starts: u64,
+    /// The schedule ends before this one.
+    slots: u64,
 }
 
 impl TestNode {
@@ -95,16 +97,23 @@ impl TestNode {
     }
 
     pub fn with(options: Options) -> Self {
-        let mut node =
-            Self { disk: SimDisk::new(1), pipeline: None, options, now: Now::default(), starts: 0 };
+        let (disk, now) = (SimDisk::new(1), Now::default());
+        let mut node = Self { disk, pipeline: None, options, now, starts: 0, slots: SLOTS };
         node.restart(|_| {});
+        node
+    }
+
+    /// With a longer schedule.
+    pub fn with_slots(limit_bytes: u64, slots: u64) -> Self {
+        let mut node = Self { slots, ..Self::new(limit_bytes) };
+        node.restart(SimDisk::wipe);
         node
     }
 
     /// Another node, which starts now by the clock of `other`, and has marks of its own.
     pub fn beside(other: &Self, limit_bytes: u64) -> Self {
         let mut node = Self::new(limit_bytes);
-        (node.starts, node.now) = (other.starts + 1000, other.now);
+        (node.starts, node.now, node.slots) = (other.starts + 1000, other.now, other.slots);
         node.restart(SimDisk::wipe);
         node
     }
@@ -122,7 +131,7 @@ impl TestNode {
         self.starts += 1;
         self.now.unix += Duration::from_secs(1);
         let key = leader().public();
-        let schedule = Schedule::from_leaders((1..SLOTS).map(|slot| (slot, key)));
+        let schedule = Schedule::from_leaders((1..self.slots).map(|slot| (slot, key)));
         let (log, memory) = (self.options, MemoryLimits::default());
         let settings = LedgerSettings { log, memory, mark: self.starts };
         self.pipeline =

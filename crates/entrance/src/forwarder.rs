@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use keelway_fragment::{Fragment, Schedule, SetKey};
+use keelway_fragment::{Authentic, Fragment, Schedule, SetKey};
 use keelway_intake::{Relayed, Shared};
 use keelway_ledger::{Logged, decode_record};
 use keelway_log::Position;
@@ -213,9 +213,12 @@ impl Forwarder {
                     run.end.index = set.key().index.max(run.start.index + 1);
                     break;
                 }
+                let mut unsent = Relayed::all_of(&set, leader);
+                if !self.shared.owner().relay_set(&set, &mut unsent, leader) {
+                    // The run stays owed, and the next step has the new schedule.
+                    return Some(Forwarded { fragments, lost, indices: 0, share_of_block: 0.0 });
+                }
                 found.insert(run_of(set.key(), set.end()));
-                let mut unsent = Relayed::all_of(&set);
-                self.shared.owner().relay_set(&set, &mut unsent, leader);
                 fragments.append(&mut unsent);
             }
             taken = indices(&run).len();
@@ -263,6 +266,8 @@ impl Forwarder {
                 whole.extend(read.map(|root| Tag::of(&root)));
             }
             let leader = schedule.leader(slot)?;
+            // The slot may have had another leader when the proof was logged.
+            fragments.iter().try_for_each(|&it| Authentic::check(it, leader).map(drop))?;
             unsent.extend(self.shared.owner().relay_proof(fragments, &whole, leader));
         }
         Some(unsent)

@@ -501,7 +501,7 @@ fn a_set_leaves_out_its_fragment_that_has_gone_as_evidence() {
     peer.rig.send(&everything(&other));
     let archive = Archive::new(peer.rig.pipeline.books.log().reader());
     let set = archive.read_sets(archive.sets(SLOT).unwrap()).next().unwrap().unwrap();
-    let mut unsent = Relayed::all_of(&set);
+    let mut unsent = Relayed::all_of(&set, &leader().public());
     node.rig.pipeline.shared.owner().relay_set(&set, &mut unsent, &leader().public());
     assert!(unsent.iter().map(|it| &it.bytes).eq(&other[0].fragments[2..]));
 }

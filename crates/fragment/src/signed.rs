@@ -28,18 +28,18 @@ pub(crate) fn count_signed(sets: &[WholeSet], leader: &PublicKey) -> usize {
 /// A set whose bytes give a root that its leader signed. It is made only by recovery from
 /// [`Authentic`](crate::Authentic) fragments, or by [`Self::check`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SignedSet(pub(crate) WholeSet);
+pub struct SignedSet(pub(crate) WholeSet, pub(crate) PublicKey);
 
 impl SignedSet {
     /// The set, if `leader` signed these bytes. It costs as much as encoding the set.
     pub fn check(set: WholeSet, leader: &PublicKey) -> Option<Self> {
-        set.is_signed_by(leader).then_some(Self(set))
+        set.is_signed_by(leader).then_some(Self(set, *leader))
     }
 
     /// The sets before the first that `leader` did not sign. It is cheaper than checking each.
     pub fn check_all(mut sets: Vec<WholeSet>, leader: &PublicKey) -> Vec<Self> {
         sets.truncate(count_signed(&sets, leader));
-        sets.into_iter().map(Self).collect()
+        sets.into_iter().map(|set| Self(set, *leader)).collect()
     }
 
     /// The set, if these are all of its fragments in order, each is authentic, and it breaks no rule.
@@ -67,9 +67,14 @@ impl SignedSet {
         fragments[..1].iter().chain(&fragments[k + 1..]).all(is_as_rebuilt).then_some(set)
     }
 
+    /// The key that it was checked under. A corrected schedule may name another leader for its slot.
+    pub fn signer(&self) -> &PublicKey {
+        &self.1
+    }
+
     /// Lets the image wait on a disk, and come back as a signed set without a second check.
     pub fn checksum(&self) -> SignedChecksum {
-        SignedChecksum(XxHash3_64::oneshot(&self.0.image()))
+        SignedChecksum(XxHash3_64::oneshot(&self.0.image()), self.1)
     }
 }
 
@@ -81,14 +86,14 @@ impl Deref for SignedSet {
     }
 }
 
-/// The checksum of a [`SignedSet`]'s image. It finds damage, and is no defence against a peer.
+/// The checksum of a [`SignedSet`]'s image, and its signer. It finds damage, and is no defence against a peer.
 #[derive(Debug)]
-pub struct SignedChecksum(u64);
+pub struct SignedChecksum(u64, PublicKey);
 
 impl SignedChecksum {
     /// The set again, if `image` is the one that the node itself put away.
     pub fn restore(self, image: Bytes) -> Option<SignedSet> {
         (XxHash3_64::oneshot(&image) == self.0).then_some(())?;
-        WholeSet::from_image(image).ok().map(SignedSet)
+        WholeSet::from_image(image).ok().map(|set| SignedSet(set, self.1))
     }
 }

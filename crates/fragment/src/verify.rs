@@ -103,14 +103,14 @@ impl<'a> Rooted<'a> {
 
 /// A fragment whose own proof leads to a root that its own signature signs.
 #[derive(Clone, Copy, Debug)]
-pub struct Authentic<'a>(pub(crate) Rooted<'a>);
+pub struct Authentic<'a>(pub(crate) Rooted<'a>, PublicKey);
 
 impl<'a> Authentic<'a> {
     /// Every step at once, for one fragment.
     pub fn check(fragment: Fragment<'a>, leader: &PublicKey) -> Option<Self> {
         let rooted = Hashed::new(fragment).climb();
         keelway_signature::verify_strict(leader, &rooted.root, fragment.signature())
-            .then_some(Self(rooted))
+            .then_some(Self(rooted, *leader))
     }
 
     /// The fragment.
@@ -121,6 +121,11 @@ impl<'a> Authentic<'a> {
     /// The signed root.
     pub fn root(&self) -> &Root {
         &self.0.root
+    }
+
+    /// The key that it was checked under.
+    pub fn signer(&self) -> &PublicKey {
+        &self.1
     }
 }
 
@@ -187,9 +192,9 @@ pub fn authenticate<'a>(
             });
         }
         let passed = verifier.verify(&checks);
-        for ((rooted, _), number) in chunk.iter().zip(numbers) {
+        for ((rooted, key), number) in chunk.iter().zip(numbers) {
             if passed[number] {
-                verdicts.push(Some(Authentic(*rooted)));
+                verdicts.push(Some(Authentic(*rooted, *key)));
             } else {
                 verdicts.push(None);
             }

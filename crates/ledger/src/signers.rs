@@ -33,11 +33,10 @@ struct Known {
     schedule: Arc<Schedule>,
     /// Counts the schedules.
     number: u64,
-    /// No slot from this one on has changed its leader in this run. A set of a lower one may have been
-    /// checked before that change, and logged after it.
-    unchanged_from: u64,
-    /// The records from here on were checked under that schedule.
-    checked_from: Position,
+    /// A lower slot may have changed its leader while the sequencer held the old key's fragments, and logged them later.
+    doubted_below: u64,
+    /// The ledger has held the records from here on against that schedule. `None` until it has seen it.
+    compared_from: Option<Position>,
     refused: BTreeMap<u64, Refused>,
     /// The segment last asked about, and whether its late blocks were checked when they were logged.
     last_segment: Option<(u64, bool)>,
@@ -88,9 +87,21 @@ impl Signers {
         self.0.as_deref().map(|shared| shared.known().schedule.clone())
     }
 
-    /// No slot from this one on has changed its leader in this run.
-    pub(crate) fn unchanged_from(&self) -> u64 {
-        self.0.as_deref().map_or(0, |shared| shared.known().unchanged_from)
+    /// Returns the schedule of today, for a ledger that will hold its further records against it.
+    /// The records that are not durable yet end at `undurable_end`.
+    pub(crate) fn begin_comparing(&self, undurable_end: Option<Position>) -> Option<Arc<Schedule>> {
+        let shared = self.0.as_deref()?;
+        let mut known = shared.known();
+        let end = || shared.log.end().max(undurable_end.unwrap_or_default());
+        known.compared_from.get_or_insert_with(end);
+        Some(known.schedule.clone())
+    }
+
+    /// Has all records of this slot and lower ones checked when they are read.
+    pub(crate) fn doubt_through(&self, slot: u64) {
+        if let Some(mut known) = self.0.as_deref().map(Shared::known) {
+            known.doubted_below = known.doubted_below.max(slot.saturating_add(1));
+        }
     }
 
     /// Whether sets of this slot can be told apart by their signers.
@@ -160,7 +171,7 @@ impl Signers {
     fn doubting(&self, at: Position, slot: u64) -> Option<(&Shared, Arc<Schedule>)> {
         let shared = self.0.as_deref()?;
         let known = shared.known();
-        (at < known.checked_from || slot < known.unchanged_from)
+        (known.compared_from.is_none_or(|from| at < from) || slot < known.doubted_below)
             .then(|| (shared, known.schedule.clone()))
     }
 }
@@ -171,11 +182,8 @@ impl Shared {
         let mut known = self.known.lock();
         let schedule = (self.schedule)();
         if !Arc::ptr_eq(&known.schedule, &schedule) {
-            let changed = known.schedule.last_change_in(&schedule);
-            known.unchanged_from =
-                known.unchanged_from.max(changed.map_or(0, |slot| slot.saturating_add(1)));
             known.refused.retain(|&slot, it| schedule.leader(slot) == Some(&it.leader));
-            (known.schedule, known.checked_from) = (schedule, self.log.end());
+            (known.schedule, known.compared_from) = (schedule, None);
             known.number += 1;
         }
         known

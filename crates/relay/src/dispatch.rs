@@ -188,7 +188,10 @@ impl<S: Slots> Dispatcher<S> {
 
     /// Also returns whether it has the host's fragments, and the next round is due already.
     fn next_round(&mut self, routes: &Routes, tip: u64, now: Duration) -> (Round, bool) {
-        let (fragments, too_old) = self.shared.queue.lock().waiting.take(routes, tip, now);
+        let (mut fragments, too_old) = self.shared.queue.lock().waiting.take(routes, tip, now);
+        let mut is_leaders = self.shared.leader_test();
+        fragments.retain(|it| is_leaders(&it.1));
+        drop(is_leaders);
         self.shared.taken.notify_waiters();
         self.shared.counters.add(Counter::RelayDropped, too_old);
 
@@ -239,6 +242,8 @@ impl<S: Slots> Dispatcher<S> {
         let has_time = !self.shared.queue.lock().waiting.is_crowded();
         let (mut routed, mut leading) = (Routed::default(), self.shared.leading.lock());
         *overdue = leading.overdue(&mut turn, now);
+        let mut is_leaders = self.shared.leader_test();
+        overdue.retain(|it| is_leaders(&it.1));
         let mut first_hops = Vec::new();
         own.sort_by_key(|it| it.key.slot);
         for fragments in own.chunk_by(|a, b| a.key.slot == b.key.slot) {
@@ -323,6 +328,7 @@ mod tests {
             key: SetKey { slot, index: 0 },
             position: 0,
             bytes: vec![slot as u8; [DATA_BYTES, PARITY_BYTES][slot as usize % 2]].into(),
+            signer: PublicKey([0; 32]),
             source: RelaySource::Recovered { repaired: false },
             permit: None,
             packets: 1,

@@ -104,7 +104,9 @@ impl Shared {
             fragments.extend(more);
         }
         self.queued.fetch_sub(fragments.len(), Relaxed);
-        let listed = self.relay.upgrade()?.routes.load().own_entry().map(|me| me.upload);
+        let relay = self.relay.upgrade()?;
+        fragments.retain(relay.leader_test());
+        let listed = relay.routes.load().own_entry().map(|me| me.upload);
         let observers = self.observers.load_full();
         Some(FeedRound {
             fragments,

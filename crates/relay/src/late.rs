@@ -107,15 +107,15 @@ impl Shared {
             && self.permitted.lock().may_check(fragment, self.permits_kept_from());
         let (source, permit) = (RelaySource::Arrived(packet.origin), Some(permit));
         let bytes = is_due.then(|| fragment.bytes().to_vec().into())?;
-        Some(Relayed { key, position, bytes, source, permit, packets: 1 })
+        let signer = (self.leader)(key.slot)?;
+        Some(Relayed { key, position, bytes, signer, source, permit, packets: 1 })
     }
 
     fn takes_late(&self, late: &Relayed, chain: u16) -> Option<bool> {
         let fragment = Fragment::parse(&late.bytes, chain).ok()?;
-        let leader = (self.leader)(late.key.slot)?;
         Some(
             self.is_near_tip(late.key.slot)
-                && verify_strict(&leader, &fragment.root(), fragment.signature())
+                && verify_strict(&late.signer, &fragment.root(), fragment.signature())
                 && self.permitted.lock().take(late, self.permits_kept_from()),
         )
     }

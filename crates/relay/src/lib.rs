@@ -15,7 +15,8 @@
 //!
 //! # Invariants
 //!
-//! - [`Relay::pass_on`] checks nothing, so give it only authentic fragments. Neither it nor [`Relay::inspect`] waits.
+//! - [`Relay::pass_on`] checks no signature, so give it only authentic fragments. One whose signer no longer
+//!   leads its slot when its turn comes is not sent. Neither it nor [`Relay::inspect`] waits.
 //! - Slots share one queue fairly. It is bounded in length and in age, and what does not fit is counted and left to
 //!   the erasure code and to repair.
 
@@ -165,6 +166,17 @@ impl Shared {
     fn wants(&self, key: SetKey, position: u8) -> bool {
         let routes = self.routes.load();
         routes.list.is_some() && self.is_own(key.slot) || routes.wants(key, position)
+    }
+
+    /// Makes a test of whether a fragment's signer leads its slot. The schedule may have been corrected while it waited.
+    fn leader_test(&self) -> impl FnMut(&Relayed) -> bool {
+        let mut last = None;
+        move |fragment| {
+            let slot = fragment.key.slot;
+            last.take_if(|&mut (of, _)| of != slot);
+            let (_, leader) = last.get_or_insert_with(|| (slot, (self.leader)(slot)));
+            leader.is_none_or(|leader| leader == fragment.signer)
+        }
     }
 
     fn push(&self, fragments: Vec<(Duty, Relayed)>) {

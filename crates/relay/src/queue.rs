@@ -303,6 +303,7 @@ mod tests {
             key: SetKey { slot: 1, index: 32 * set },
             position: 0,
             bytes: Default::default(),
+            signer: PublicKey([0; 32]),
             source: RelaySource::Recovered { repaired: false },
             permit: None,
             packets: 64,

@@ -76,6 +76,7 @@ fn fragment(id: FragmentId, permit: Option<[u8; 8]>) -> Relayed {
         key: SetKey { slot: id.slot, index: id.set_index },
         position: id.position,
         bytes: vec![0; if id.position < 32 { DATA_BYTES } else { PARITY_BYTES }].into(),
+        signer: keelway_signature::PublicKey([0; 32]),
         source: RelaySource::Arrived(Origin::Host),
         permit: permit.map(Permit),
         packets: 1,

@@ -66,7 +66,9 @@ fn forwarding(to: &[SocketAddr]) -> (Relay, Arc<Counters>) {
 
 /// The fragments of a 32:32 set, each filled with its position.
 fn set(slot: u64, index: u32) -> Vec<Relayed> {
+    let signer = key(0).public();
     let fragment = |position| Relayed {
+        signer,
         key: SetKey { slot, index },
         position,
         bytes: vec![position; if position < 32 { DATA_BYTES } else { PARITY_BYTES }].into(),
@@ -295,6 +297,17 @@ fn what_the_uplinks_queue_drops_after_the_send_is_counted() {
         assert_eq!(lossy.get(Counter::RelayErrors), 0);
         assert_eq!(lossless.get(Counter::RelayLostInQueue), 0);
     }
+}
+
+/// Bug 11054.
+#[test]
+fn a_fragment_whose_signer_no_longer_leads_its_slot_is_not_sent() {
+    let (socket, address) = listener("127.0.0.1:0");
+    let (relay, _) = forwarding(&[address]);
+    let bytes = vec![u8::MAX; DATA_BYTES];
+    let strangers = |it| Relayed { signer: key(9).public(), bytes: bytes.clone().into(), ..it };
+    relay.pass_on(&mut set(TIP, 0).into_iter().map(strangers).collect());
+    expect_sets(&relay, &socket, 2);
 }
 
 #[test]

@@ -48,6 +48,7 @@ fn honest_waits(duty: Duty, times: u32) -> Vec<Duration> {
                     key: SetKey { slot: tip + seat - seat % 4 * SEATS, index: tick },
                     position: 0,
                     bytes: Default::default(),
+                    signer: PublicKey([0; 32]),
                     source: RelaySource::Arrived(Origin::Network(([127, 0, 0, 1], 1).into())),
                     permit: None,
                     packets: if is_honest { 500 } else { 2500 },

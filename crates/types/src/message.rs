@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelway_fragment::{
-    CELL_BYTES, FRAGMENT_CELL_BYTES, FragmentBuf, Positions, SetKey, SignedSet,
+    CELL_BYTES, FRAGMENT_CELL_BYTES, FragmentBuf, Positions, PublicKey, SetKey, SignedSet,
 };
 
 use crate::{Claim, DropReason, SetTable, SignatureTag, SlotSet, Tag};
@@ -21,17 +21,19 @@ pub struct Witnessed {
 }
 
 /// From the owner to the sequencer. One slot's reports must arrive in order, and none may be lost.
+///
+/// The large parts are boxed, or each of a flood of drops would take their room.
 #[derive(Clone, Debug)]
 #[expect(missing_docs, reason = "only the owner makes these, and only the sequencer reads them")]
 pub enum Report {
     /// A set is new, or more is known of it. Under a second root, this is an equivocation.
-    Claim { facts: Witnessed, held: Positions },
+    Claim { facts: Box<Witnessed>, held: Positions, signer: PublicKey },
     /// A set has gone quiet with these positions.
     Stalled { key: SetKey, held: Positions },
     /// A set was recovered and matches its root.
-    Recovered { set: SignedSet, repaired: u8, received_unix: Duration },
+    Recovered { set: Box<SignedSet>, repaired: u8, received_unix: Duration },
     /// A set is bad, as `proof` shows.
-    Failed { facts: Witnessed, proof: Vec<FragmentBuf> },
+    Failed { facts: Box<Witnessed>, proof: Vec<FragmentBuf>, signer: PublicKey },
     /// An incomplete set was let go.
     Dropped { key: SetKey, held: Positions, reason: DropReason },
     /// The rest of this batch was saved up: the slot's recent packets are too few to pay for its sets.
@@ -54,15 +56,29 @@ impl Report {
         }
     }
 
+    /// The key that its fragments were checked under, if it has any.
+    pub fn signer(&self) -> Option<&PublicKey> {
+        match self {
+            Self::Claim { signer, .. } | Self::Failed { signer, .. } => Some(signer),
+            Self::Recovered { set, .. } => Some(set.signer()),
+            Self::Stalled { .. } | Self::Dropped { .. } | Self::SavedUp { .. } => None,
+        }
+    }
+
     /// About how much memory the report holds, for queues that are bounded in bytes.
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Claim { facts, .. } => facts.witnesses.len() * FRAGMENT_CELL_BYTES,
-                Self::Failed { facts, proof } => {
-                    (facts.witnesses.len() + proof.len()) * FRAGMENT_CELL_BYTES
+                Self::Claim { facts, .. } => {
+                    size_of::<Witnessed>() + facts.witnesses.len() * FRAGMENT_CELL_BYTES
                 }
-                Self::Recovered { set, .. } => set.image().len().next_multiple_of(CELL_BYTES),
+                Self::Failed { facts, proof, .. } => {
+                    size_of::<Witnessed>()
+                        + (facts.witnesses.len() + proof.len()) * FRAGMENT_CELL_BYTES
+                }
+                Self::Recovered { set, .. } => {
+                    size_of::<SignedSet>() + set.image().len().next_multiple_of(CELL_BYTES)
+                }
                 // The sequencer still holds its witnesses, and will log them.
                 Self::Dropped { held, .. } => held.len().min(2) * FRAGMENT_CELL_BYTES + CLAIM_BYTES,
                 Self::Stalled { .. } | Self::SavedUp { .. } => 0,
@@ -79,7 +95,7 @@ pub enum Command {
     /// The slot is about to close, and still wants a block. It has logged the sets with these parity and data indices.
     AwaitLate { slot: u64, logged: Vec<[std::ops::Range<u32>; 2]> },
     /// This set has come whole, so its fragments are duplicates.
-    Finish { key: SetKey, set: KnownSet },
+    Finish { key: SetKey, set: KnownSet, signer: PublicKey },
     /// Forget this slot, and take no more packets for it.
     Close { slot: u64 },
     /// The slot's reports have given events that cost a consumer as much as this many bytes.
@@ -88,13 +104,15 @@ pub enum Command {
     RestoreClosed(SlotSet),
     /// At a start: what earlier runs relayed of this slot was not its present leader's.
     Forget { slot: u64 },
-    /// The slot's present leader did not sign this set. Forget the slot's sets, if it is still among them.
-    Disown { key: SetKey, root: Tag },
+    /// This key does not lead the slot, so its reports are refused. Forget the slot's sets, if they are still that key's.
+    Disown { slot: u64, signer: PublicKey },
     /// At a start: the sets that earlier runs finished or dropped, and how many `drop` events and
     /// fragments of evidence they logged. An unloaded slot is complete, and has more sets. It is restored again
     /// once the owner has reported any fragment of it.
     RestoreSets {
         slot: u64,
+        /// `None` if the schedule has yet to name the slot's leader.
+        signer: Option<PublicKey>,
         sets: SetTable<KnownSet>,
         drops: usize,
         remnants: usize,

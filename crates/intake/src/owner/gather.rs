@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelway_fragment::SetKey;
+use keelway_fragment::{PublicKey, SetKey};
 use keelway_types::MAX_SETS_PER_SLOT;
 
 use super::Owner;
@@ -36,19 +36,21 @@ impl Owner {
         result
     }
 
-    /// The same for a change that may add the set's row. Its slot must not be closed.
+    /// The same for a change that may add the set's row. Its slot must not be closed, and must [take](Self::takes_signer) the `signer`.
     pub(super) fn add_to_shard<R>(
         &mut self,
         key: SetKey,
+        signer: &PublicKey,
         change: impl FnOnce(&mut Shard) -> R,
     ) -> R {
         let begin = || {
             let mut slot = super::sets::Slot::default();
-            slot.marks =
-                self.former_marks.take(key.slot, self.leaders.leader(key.slot)).unwrap_or_default();
+            slot.marks = self.former_marks.take(key.slot, signer).unwrap_or_default();
             slot
         };
-        let counts = self.sets.slots.entry(key.slot).or_insert_with(begin).counts.clone();
+        let slot = self.sets.slots.entry(key.slot).or_insert_with(begin);
+        slot.signer = Some(*signer);
+        let counts = slot.counts.clone();
         self.change_shard(shard_of(key), |shard| {
             shard.add_slot(key.slot, &counts);
             change(shard)
@@ -85,13 +87,15 @@ impl Owner {
 
     /// Opens a set that no shard may open by itself: its first of a slot, or one for the host or for repair.
     pub(crate) fn open(&mut self, opening: Opening<'_>, filing: Filing<'_>) -> Outcome {
-        let key = opening.authentic.fragment().key();
-        if self.is_closed(key.slot) && self.shards.of(key).row(key).is_none() {
+        let (key, signer) = (opening.authentic.fragment().key(), *opening.authentic.signer());
+        if !self.takes_signer(key.slot, &signer) {
+            Outcome::BadSignature
+        } else if self.is_closed(key.slot) && self.shards.of(key).row(key).is_none() {
             Outcome::SlotClosed
         } else if self.turns_away(key, opening.receipt.origin) && !self.is_unloaded(key.slot) {
             Outcome::TurnedAway
         } else {
-            self.add_to_shard(key, |shard| {
+            self.add_to_shard(key, &signer, |shard| {
                 let outcome = shard.take_authentic(opening.authentic, opening.receipt, filing);
                 outcome.unwrap_or_else(|| shard.open(opening, filing))
             })

@@ -45,7 +45,7 @@ use self::reports::Reports;
 use self::sets::Sets;
 use self::shape_search::SearchQueue;
 use crate::shard::{Changes, Incomplete, Row, Rows, SHARDS, ShardSet, Shards, State, shard_of};
-use crate::{Counters, LeaderChanges, Origin, Outcome};
+use crate::{Counters, Origin, Outcome};
 
 /// Packets that are put aside leave this part of the pool free for the sets of the next batches.
 const ASIDE_MARGIN_ONE_IN: usize = 16;
@@ -85,6 +85,8 @@ pub struct Relayed {
     pub position: u8,
     /// The wire bytes. Those of the host's fragments are a part of its request, and keep all of that in memory.
     pub bytes: bytes::Bytes,
+    /// The key that it was checked under. It is not sent once its slot has another leader.
+    pub signer: PublicKey,
     /// How it came.
     pub source: RelaySource,
     /// It is unchecked, and with one the [`RelayFilter`] was not asked.
@@ -126,7 +128,7 @@ pub struct Owner {
     measured_bytes: usize,
     packing: packing::Packing,
     closed: SlotSet,
-    leaders: LeaderChanges,
+    schedule: Arc<Schedule>,
     /// What workers and the port know without any lock.
     pub(crate) finished: Option<Arc<FinishedSets>>,
     closed_marks: relay_marks::ClosedMarks,
@@ -220,7 +222,7 @@ impl Owner {
         match command {
             Command::ParityHint { key, first_parity } => self.hint_parity(key, first_parity),
             Command::AwaitLate { slot, logged } => self.await_late(slot, logged),
-            Command::Finish { key, set } => _ = self.finish(key, set),
+            Command::Finish { key, set, signer } => _ = self.finish(key, set, &signer),
             Command::Close { slot } => {
                 self.closed.insert(slot);
                 self.former_marks.forget(slot);
@@ -236,14 +238,14 @@ impl Owner {
                 self.closed = slots;
             }
             Command::Forget { slot } => drop(self.forget_sets(slot)),
-            Command::Disown { key, root } => {
-                if self.shards.of(key).row(key).is_some_and(|row| row.root == root) {
-                    self.forget_sets(key.slot);
-                }
-            }
-            Command::RestoreSets { slot, sets, drops, remnants, is_unloaded } => {
+            Command::Disown { slot, signer } => self.disown(slot, signer),
+            Command::RestoreSets { slot, signer: Some(signer), .. }
+                if !self.takes_signer(slot, &signer) => {}
+            Command::RestoreSets { slot, signer, sets, drops, remnants, is_unloaded } => {
                 self.restore(slot, &sets, drops, remnants);
-                self.sets.slots[&slot].counts.is_unloaded.store(is_unloaded, Relaxed);
+                let state = self.sets.slots.entry(slot).or_default();
+                state.signer = signer.or(state.signer).or(self.schedule.leader(slot).copied());
+                state.counts.is_unloaded.store(is_unloaded, Relaxed);
             }
             Command::NoRemnant { slot } => {
                 let state = self.sets.slots.get_mut(&slot);
@@ -254,22 +256,33 @@ impl Owner {
 
     /// Forgets all that another key has signed for a slot than the leader that it has now.
     pub(crate) fn follow_schedule(&mut self, schedule: &Arc<Schedule>) {
-        if !self.leaders.follows(schedule) {
-            let open = self.sets.slots.keys().copied();
-            for (slot, leader) in self.leaders.follow(schedule.clone(), open) {
-                if let Some((state, rows)) = self.forget_sets(slot) {
-                    self.former_marks.put(slot, leader, state.marks, &rows);
-                }
-            }
-            self.set_payers(Payers {
-                schedule: Some(schedule.clone()),
-                ..self.sets.payers.clone()
-            });
+        if Arc::ptr_eq(&self.schedule, schedule) {
+            return;
         }
+        self.schedule = schedule.clone();
+        let others = self.sets.slots.iter_mut().filter_map(|(&slot, state)| {
+            let leader = schedule.leader(slot)?;
+            Some((slot, *state.signer.get_or_insert(*leader))).filter(|(_, it)| it != leader)
+        });
+        let mut others = Vec::from_iter(others);
+        others.sort_unstable();
+        others.into_iter().for_each(|(slot, signer)| self.disown(slot, signer));
+        self.set_payers(Payers { schedule: Some(schedule.clone()), ..self.sets.payers.clone() });
     }
 
-    pub(crate) fn leader(&self, slot: u64) -> Option<&PublicKey> {
-        self.leaders.leader(slot)
+    /// Whether the slot takes what was checked under this key. The schedule may have changed since that check.
+    pub(crate) fn takes_signer(&self, slot: u64, signer: &PublicKey) -> bool {
+        let collected = || self.sets.slots.get(&slot)?.signer.as_ref();
+        self.schedule.leader(slot).or_else(collected).is_none_or(|it| it == signer)
+    }
+
+    /// Forgets the slot's sets if they are this key's.
+    fn disown(&mut self, slot: u64, signer: PublicKey) {
+        if self.sets.slots.get(&slot).is_some_and(|it| it.signer == Some(signer))
+            && let Some((state, rows)) = self.forget_sets(slot)
+        {
+            self.former_marks.put(slot, signer, state.marks, &rows);
+        }
     }
 
     fn restore(&mut self, slot: u64, sets: &SetTable<KnownSet>, drops: usize, remnants: usize) {

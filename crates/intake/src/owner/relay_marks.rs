@@ -158,7 +158,7 @@ impl FormerMarks {
         marks.former_roots.extend(rows.iter().flat_map(|it| it.from(0)).map(|(_, row)| row.root));
         marks.former_roots.sort_unstable();
         marks.former_roots.dedup();
-        self.take(slot, Some(&leader));
+        self.take(slot, &leader);
         self.bytes += marks.bytes();
         self.slots.insert((slot, leader), marks);
         while self.bytes > MOST_BYTES
@@ -168,8 +168,8 @@ impl FormerMarks {
         }
     }
 
-    pub fn take(&mut self, slot: u64, leader: Option<&PublicKey>) -> Option<Marks> {
-        self.slots.remove(&(slot, *leader?)).inspect(|it| self.bytes -= it.bytes())
+    pub fn take(&mut self, slot: u64, leader: &PublicKey) -> Option<Marks> {
+        self.slots.remove(&(slot, *leader)).inspect(|it| self.bytes -= it.bytes())
     }
 
     pub fn forget(&mut self, slot: u64) {
@@ -180,18 +180,23 @@ impl FormerMarks {
 
 impl Relayed {
     /// Every fragment of a set that came whole from a peer, by position. It costs as much as encoding the set.
-    pub fn all_of(set: &WholeSet) -> Vec<Self> {
+    pub fn all_of(set: &WholeSet, signer: &PublicKey) -> Vec<Self> {
         let source = RelaySource::Recovered { repaired: true };
         set.fragments()
             .iter()
-            .map(|it| Self::new(it.view(), source, it.view().is_data().into()))
+            .map(|it| Self::new(it.view(), *signer, source, it.view().is_data().into()))
             .collect()
     }
 
-    pub(crate) fn new(fragment: Fragment<'_>, source: RelaySource, packets: usize) -> Self {
+    pub(crate) fn new(
+        fragment: Fragment<'_>,
+        signer: PublicKey,
+        source: RelaySource,
+        packets: usize,
+    ) -> Self {
         let (key, position, bytes) =
             (fragment.key(), fragment.position(), fragment.bytes().to_vec().into());
-        Self { key, position, bytes, source, permit: None, packets }
+        Self { key, position, bytes, signer, source, permit: None, packets }
     }
 }
 
@@ -287,9 +292,18 @@ impl Owner {
         })
     }
 
-    /// Keeps those of [`Relayed::all_of`] a logged set that have not gone. `leader` signed it.
-    pub fn relay_set(&mut self, set: &WholeSet, all: &mut Vec<Relayed>, leader: &PublicKey) {
+    /// Keeps those of [`Relayed::all_of`] a logged set that have not gone. Returns false, and marks none,
+    /// if the slot has got another `leader` while the set was read.
+    pub fn relay_set(
+        &mut self,
+        set: &WholeSet,
+        all: &mut Vec<Relayed>,
+        leader: &PublicKey,
+    ) -> bool {
         let (slot, mut indices) = (set.key().slot, indices_of(set.key(), set.coding()));
+        if !self.takes_signer(slot, leader) {
+            return false;
+        }
         let mut sift = |marks: &mut Marks| {
             all.retain(|_| {
                 indices.next().is_some_and(|(is_data, index)| {
@@ -305,6 +319,7 @@ impl Owner {
                 sift(&mut closed.marks)
             }),
         }
+        true
     }
 
     /// Those of a logged proof's fragments of one slot that have not gone. It takes the roots of the log's
@@ -325,7 +340,7 @@ impl Owner {
                     && (marks.mark(it.is_data(), it.index()) || is_rival)
                     && marks.name(it)
                 {
-                    unsent.push(Relayed::new(it, RelaySource::Evidence, 1));
+                    unsent.push(Relayed::new(it, *leader, RelaySource::Evidence, 1));
                 }
             }
         };

@@ -60,6 +60,7 @@ impl Owner {
             }
             Offered::Rebuilt { key, coding, repaired, copies } => {
                 let Some(slot) = self.sets.slots.get_mut(&key.slot) else { return };
+                let Some(signer) = slot.signer else { return };
                 let (source, mut copies) =
                     (RelaySource::Recovered { repaired }, copies.into_iter().peekable());
                 for (position, (is_data, index)) in (0..).zip(indices_of(key, coding)) {
@@ -72,6 +73,7 @@ impl Owner {
                             key,
                             position,
                             bytes: bytes.into(),
+                            signer,
                             source,
                             permit,
                             packets,
@@ -91,11 +93,12 @@ impl Owner {
         let kind = 2 * evidence as u8 + u8::from(fragment.is_data());
         if self.relay_filter.as_ref().is_some_and(|wanted| wanted(key, position))
             && let Some(slot) = self.sets.slots.get_mut(&key.slot)
+            && let Some(signer) = slot.signer
             && !(matches!(evidence, Evidence::Overlapping) && slot.marks.is_of_former_set(fragment))
             && slot.marks.mark_evidence(kind, fragment)
         {
             let packets = slot.packets_since_relay.take(self.sets.halvings);
-            self.relayed.push(Relayed::new(fragment, RelaySource::Evidence, packets));
+            self.relayed.push(Relayed::new(fragment, signer, RelaySource::Evidence, packets));
         }
     }
 }

@@ -44,6 +44,8 @@ const SETS_PER_BATCH: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Slot {
+    /// The key that signed all of its sets. `None` for a restored slot whose leader is not known yet.
+    pub signer: Option<keelway_fragment::PublicKey>,
     pub counts: Arc<SlotCounts>,
     pub marks: Marks,
     /// Duplicates included. Workers count those while they look at its sets.

@@ -1,7 +1,7 @@
 //! Sets that come whole from a peer's log or from the host, and need no worker.
 
 use bytes::Bytes;
-use keelway_fragment::{Coding, Fragment, SetKey, SignedSet};
+use keelway_fragment::{Fragment, PublicKey, SetKey, SignedSet};
 use keelway_types::{KnownSet, Now, Report, Tag, Window};
 
 use super::relay_marks::indices_of;
@@ -31,8 +31,11 @@ impl Owner {
         for (repaired, set) in sets {
             let (key, known, coding) = (set.key(), KnownSet::whole(&set), set.coding());
             let packets = usize::from(coding.shape.k).div_ceil(INDICES_PER_PACKET);
-            let report = Report::Recovered { set, repaired, received_unix: now.unix };
-            if self.finish(key, known) {
+            let signer = *set.signer();
+            let report = Report::Recovered { set: set.into(), repaired, received_unix: now.unix };
+            if !self.takes_signer(key.slot, &signer) {
+                break;
+            } else if self.finish(key, known, &signer) {
                 self.note_coding(key, coding);
                 self.counters.recoveries += 1;
                 self.note_accepted(key.slot, packets);
@@ -62,10 +65,12 @@ impl Owner {
         &mut self,
         key: SetKey,
         KnownSet { root, signature, .. }: KnownSet,
+        signer: &PublicKey,
     ) -> bool {
         let state = State::Finished;
         (self.sets.slots.contains_key(&key.slot) || !self.is_closed(key.slot))
-            && self.add_to_shard(key, |shard| match shard.row_mut(key) {
+            && self.takes_signer(key.slot, signer)
+            && self.add_to_shard(key, signer, |shard| match shard.row_mut(key) {
                 None => shard.put_row(key, Row { root, signature, state, rival_reported: false }),
                 Some(row) if row.root == root && row.state == State::Unfinished => {
                     row.state = state;
@@ -78,7 +83,7 @@ impl Owner {
 
     /// Files a set that the host has given with all its `fragments`, by position and without trailing bytes, and
     /// returns those to pass on.
-    /// It takes only a new set for which there is room. The fragments of any other must go to a worker.
+    /// It takes only a new set of its slot's leader, for which there is room. The fragments of any other must go to a worker.
     pub fn take_submitted(
         &mut self,
         set: SignedSet,
@@ -90,32 +95,30 @@ impl Owner {
             || self.is_closed(key.slot)
             || self.is_unloaded(key.slot)
             || self.turns_away(key, Origin::Host)
-            || !self.finish(key, KnownSet::whole(&set))
+            || !self.finish(key, KnownSet::whole(&set), set.signer())
         {
             return None;
         }
         self.note_coding(key, set.coding());
-        self.relay_submitted((key, set.coding()), set.chain_version(), fragments);
+        self.relay_submitted(&set, fragments);
         // They count as they would at a worker, which recovers the set from the first k.
         self.counters.recoveries += 1;
         self.counters[Outcome::Accepted] += u64::from(shape.k);
         self.counters[Outcome::Duplicate] += u64::from(shape.m);
         self.note_accepted(key.slot, shape.total());
         keelway_stamps::recovered(key.slot, key.index);
-        self.verdicts.push(Report::Recovered { set, repaired: 0, received_unix: now.unix }.into());
+        self.verdicts.push(
+            Report::Recovered { set: set.into(), repaired: 0, received_unix: now.unix }.into(),
+        );
         self.advance(now.monotonic);
         self.finish_batch(now.monotonic);
         Some(std::mem::take(&mut self.relayed))
     }
 
-    fn relay_submitted(
-        &mut self,
-        (key, coding): (SetKey, Coding),
-        chain: u16,
-        fragments: &[Bytes],
-    ) {
+    fn relay_submitted(&mut self, set: &SignedSet, fragments: &[Bytes]) {
         let Some(wanted) = self.relay_filter.clone() else { return };
-        let (source, permit) = (RelaySource::Arrived(Origin::Host), None);
+        let (key, coding, chain) = (set.key(), set.coding(), set.chain_version());
+        let (signer, source, permit) = (*set.signer(), RelaySource::Arrived(Origin::Host), None);
         self.relayed.reserve(fragments.len());
         for ((position, bytes), (is_data, index)) in
             (0..).zip(fragments).zip(indices_of(key, coding))
@@ -126,7 +129,15 @@ impl Owner {
                 self.forward_evidence(fragment, Evidence::Overlapping);
             } else if wanted(key, position) {
                 let bytes = bytes.clone();
-                self.relayed.push(Relayed { key, position, bytes, source, permit, packets: 1 });
+                self.relayed.push(Relayed {
+                    key,
+                    position,
+                    bytes,
+                    signer,
+                    source,
+                    permit,
+                    packets: 1,
+                });
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelway_fragment::{Coding, Paged, PartialSet};
+use keelway_fragment::{Coding, FragmentBuf, Paged, PartialSet};
 use keelway_types::{CLAIM_BYTES, Claim, Report, Witnessed};
 
 use super::Shortcut;
@@ -106,8 +106,14 @@ impl Incomplete {
     }
 
     /// The widest data fragment and any parity fragment show all that is known of a set.
-    pub fn facts(&self) -> Witnessed {
-        Witnessed { claim: self.claim(), witnesses: self.partial.witnesses().cloned().collect() }
+    fn facts(&self) -> Box<Witnessed> {
+        let witnesses = self.partial.witnesses().cloned().collect();
+        Box::new(Witnessed { claim: self.claim(), witnesses })
+    }
+
+    /// The report that it is a bad set.
+    pub fn failure(&self, proof: Vec<FragmentBuf>) -> Report {
+        Report::Failed { facts: self.facts(), proof, signer: *self.partial.signer() }
     }
 
     fn claim(&self) -> Claim {
@@ -156,7 +162,8 @@ impl Incomplete {
         (std::mem::replace(&mut self.reported, outline) != outline).then(|| {
             (self.is_announced, self.ticket) = (false, self.ticket + 1);
             self.partial.set_witnesses_apart();
-            Report::Claim { facts: self.facts(), held: self.partial.held() }
+            let (held, signer) = (self.partial.held(), *self.partial.signer());
+            Report::Claim { facts: self.facts(), held, signer }
         })
     }
 }

@@ -286,6 +286,7 @@ fn workers_in_different_shards_open_no_set_past_a_slots_limit() {
         let mut owner = Owner::new(MemoryLimits::default());
         let (sets, drops) = (Default::default(), MOST_OPENINGS - 4);
         owner.command(Command::RestoreSets {
+            signer: None,
             slot: SLOT,
             sets,
             drops,

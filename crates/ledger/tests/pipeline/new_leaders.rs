@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use keelway_fragment::{Keypair, Schedule, encode_set};
+use bytes::Bytes;
+use keelway_fragment::{Fragment, Keypair, Schedule, SignedSet, Verifier, Workspace, encode_set};
+
 use keelway_intake::Load;
 use keelway_ledger::Books;
 use keelway_sequencer::{Arrival, SlotStatus};
@@ -24,6 +26,14 @@ fn strangers_fragments() -> Vec<Vec<u8>> {
 
 /// A rig that takes the stranger for the leader, and the function that gives it another schedule.
 fn misled() -> (Rig, impl Fn(&mut Rig, Schedule)) {
+    starting_with(strangers_schedule())
+}
+
+fn strangers_schedule() -> Schedule {
+    Schedule::from_leaders([(SLOT, stranger().public())])
+}
+
+fn starting_with(first: Schedule) -> (Rig, impl Fn(&mut Rig, Schedule)) {
     let mut rig = Rig::with(Setup { relay: Some(Arc::new(|_, _| true)), ..Setup::default() });
     let schedule = Arc::new(Mutex::new(Arc::default()));
     rig.pipeline.books.follow_schedule({
@@ -34,7 +44,7 @@ fn misled() -> (Rig, impl Fn(&mut Rig, Schedule)) {
         *schedule.lock() = Arc::new(next);
         rig.pipeline.shared.set_schedule(Arc::clone(&schedule.lock()));
     };
-    change(&mut rig, Schedule::from_leaders([(SLOT, stranger().public())]));
+    change(&mut rig, first);
     rig.move_window(Window::EVERYTHING);
     (rig, change)
 }
@@ -127,7 +137,7 @@ fn a_fetched_set_that_was_checked_under_the_old_leader_is_refused() {
     let ((mut rig, change), set) = (misled(), block(SLOT, &[SMALL])[0].signed());
     change(&mut rig, schedule_of(0..20));
     rig.move_window(Window::EVERYTHING);
-    change(&mut rig, Schedule::from_leaders([(SLOT, stranger().public())]));
+    change(&mut rig, strangers_schedule());
     assert!(!rig.pipeline.books.take(Arrival::Set { set, logged_at: None }, rig.now));
     rig.commit();
     assert!(!rig.logged.iter().any(|it| matches!(it.record, Record::Set(_))));
@@ -145,4 +155,130 @@ fn the_leaders_block_comes_late_though_the_log_has_only_a_proof_against_the_old_
     change(&mut rig, schedule_of(0..20));
     rig.send(&everything(&block(SLOT, &[SMALL; 2])));
     assert_eq!(rig.story(SLOT), abandoned + "L");
+}
+
+/// The stranger's sets as a check under the wrong schedule leaves them, each with its fragments.
+fn strangers_sets() -> Vec<(SignedSet, Vec<Bytes>)> {
+    let check = |fragments: &[Vec<u8>]| {
+        let parsed = Vec::from_iter(fragments.iter().map(|it| Fragment::parse(it, CHAIN).unwrap()));
+        let (verifier, workspace) = (&mut Verifier::new(1 << 20), &mut Workspace::default());
+        let set = SignedSet::of_fragments(&parsed, &stranger().public(), verifier, workspace);
+        (set.unwrap(), fragments.iter().cloned().map(Bytes::from).collect())
+    };
+    strangers_fragments().chunks(SMALL.total()).map(check).collect()
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Route {
+    Packets,
+    Host,
+    Repair,
+    WholeBlock,
+}
+
+impl Route {
+    const ALL: [Self; 4] = [Self::Packets, Self::Host, Self::Repair, Self::WholeBlock];
+
+    /// Brings the stranger's block, and returns how many fragments the host was told to pass on.
+    /// No report or command moves between the owner and the ledger.
+    fn bring(self, rig: &mut Rig) -> usize {
+        let (shared, now, mut relayed) = (rig.pipeline.shared.clone(), rig.now, 0);
+        for (set, fragments) in strangers_sets() {
+            match self {
+                Self::Packets => receive(
+                    rig,
+                    &Vec::from_iter(fragments.iter().map(|it| it.to_vec())),
+                    Load::Normal,
+                ),
+                Self::Host => {
+                    let taken = shared.owner().take_submitted(set, &fragments, now);
+                    relayed += taken.map_or(0, |it| it.len());
+                }
+                Self::Repair => shared.owner().take_whole(vec![set], Window::EVERYTHING, now),
+                Self::WholeBlock => {
+                    rig.pipeline.books.take(Arrival::Set { set, logged_at: None }, now);
+                }
+            }
+        }
+        relayed
+    }
+}
+
+/// Whether the log has the leader's two sets and no other, and has given them as a block.
+fn has_only_the_leaders_block(rig: &Rig) -> bool {
+    let roots = rig.logged.iter().filter_map(|it| match it.record {
+        Record::Set(set) => Some(set.claim.root),
+        _ => None,
+    });
+    rig.story(SLOT) == "rrB" && roots.eq(block(SLOT, &[SMALL; 2]).iter().map(|it| it.root))
+}
+
+/// Bug 12101.
+#[test]
+fn a_ledger_that_never_saw_the_wrong_schedule_logs_nothing_of_its_key() {
+    for route in [Route::Packets, Route::Host, Route::Repair] {
+        for first in [Schedule::default(), schedule_of(0..20)] {
+            let (mut rig, change) = starting_with(first);
+            change(&mut rig, strangers_schedule());
+            route.bring(&mut rig);
+            change(&mut rig, schedule_of(0..20));
+            rig.send(&everything(&block(SLOT, &[SMALL; 2])));
+            assert!(has_only_the_leaders_block(&rig), "{route:?}");
+        }
+    }
+}
+
+/// Bug 12101.
+#[test]
+fn a_correction_far_beyond_the_ledgers_last_window_costs_no_block() {
+    let (mut rig, change) = misled();
+    rig.pipeline.books.tick(Window { first: 0, tip: 1, last: 2, ..Window::EVERYTHING }, rig.now);
+    Route::Packets.bring(&mut rig);
+    change(&mut rig, schedule_of(0..20));
+    rig.send(&everything(&block(SLOT, &[SMALL; 2])));
+    assert!(has_only_the_leaders_block(&rig));
+}
+
+/// Bug 11054.
+#[test]
+fn what_has_waited_through_a_correction_is_refused_and_spares_the_leaders_fragments() {
+    let right = everything(&block(SLOT, &[SMALL; 2]));
+    for route in Route::ALL {
+        for before in [0, 2] {
+            let (mut rig, change) = misled();
+            change(&mut rig, schedule_of(0..20));
+            // The leader has begun only its second set, so the stranger's first finds no rival.
+            rig.send(&right[8..][..before]);
+            assert_eq!(route.bring(&mut rig), 0, "{route:?}");
+            rig.send(&[&right[..8], &right[8 + before..12]].concat());
+            assert!(has_only_the_leaders_block(&rig), "{route:?}");
+        }
+    }
+}
+
+#[test]
+fn a_command_that_has_waited_through_a_correction_does_not_shut_out_the_leader() {
+    let (mut rig, change) = misled();
+    Route::WholeBlock.bring(&mut rig);
+    change(&mut rig, schedule_of(0..20));
+    rig.send(&everything(&block(SLOT, &[SMALL; 2])));
+    assert_eq!(rig.story(SLOT), "rrBL");
+}
+
+#[test]
+fn readers_refuse_what_was_logged_under_a_schedule_that_came_and_went() {
+    let (mut rig, change) = starting_with(schedule_of(0..20));
+    let signers = rig.pipeline.books.signers();
+    change(&mut rig, strangers_schedule());
+    Route::WholeBlock.bring(&mut rig);
+    // The sets are not durable yet when the schedule lapses, and when it is corrected.
+    for next in [Schedule::default(), schedule_of(0..20)] {
+        change(&mut rig, next);
+        signers.schedule();
+    }
+    rig.commit();
+    let at = rig.logged.iter().find(|it| matches!(it.record, Record::Set(_))).unwrap().position;
+    assert!(!signers.admits_set(at, &strangers_sets()[0].0));
+    rig.move_window(Window::EVERYTHING);
+    assert!(!signers.admits_set(at, &strangers_sets()[0].0));
 }

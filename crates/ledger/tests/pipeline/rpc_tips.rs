@@ -175,9 +175,14 @@ impl Run {
         let rig = &mut self.rig;
         rig.disk.power_loss();
         let (disk, settings) = (rig.disk.clone(), ledger_settings(&rig.setup, rig.disk.steps()));
-        let ledger =
-            Ledger::start(Arc::new(disk), settings, &mut self.tracker, &self.schedule, now);
-        (rig.pipeline, rig.now) = (Pipeline::new(owner_settings(&rig.setup), ledger.unwrap()), now);
+        let mut ledger =
+            Ledger::start(Arc::new(disk), settings, &mut self.tracker, &self.schedule, now)
+                .unwrap();
+        // Only the tracker has many leaders. One key signs all blocks.
+        let owners = owner_settings(&rig.setup);
+        let signed_by = owners.schedule.clone();
+        ledger.follow_schedule(move || signed_by.clone());
+        (rig.pipeline, rig.now) = (Pipeline::new(owners, ledger), now);
         rig.commit();
     }
 

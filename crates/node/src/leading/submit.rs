@@ -5,12 +5,13 @@
 //! fragments go through the workers. See journal/submitting.md.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keelway_api::Refusal;
-use keelway_fragment::{Fragment, peek_key};
+use keelway_fragment::{Fragment, Schedule, peek_key};
 use keelway_intake::Owner;
 use keelway_peers::Counter;
 use keelway_pool::Queue;
@@ -40,8 +41,8 @@ impl NodeHandle {
     /// or had it already. [`flush`](Self::flush) makes them durable.
     ///
     /// If any is malformed, outside the window, of a closed slot or not signed by its slot's leader, the
-    /// call takes none and fails with [`Refusal::Invalid`]. If a slot closes or leaves the window during
-    /// the call, it fails with [`Refusal::PartlyTaken`]. An observer refuses every call as invalid.
+    /// call takes none and fails with [`Refusal::Invalid`]. If a slot closes, leaves the window or gets
+    /// another leader during the call, it fails with [`Refusal::PartlyTaken`]. An observer refuses every call as invalid.
     /// A spare that has no way to the other members takes none, and fails with [`Refusal::CatchingUp`].
     pub async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
         self.submit_made(fragments.len(), || fragments).await
@@ -59,10 +60,36 @@ impl NodeHandle {
         start_in_pool(async move { node.take(make()).await }).await
     }
 
+    /// A new schedule can make the owner refuse or forget what the call has given it. So the answer is that
+    /// of a pass during which the schedule stayed the same. A further pass takes nothing twice.
     async fn take(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
         self.check_not_observer()?;
+        let mut is_repeat = false;
+        loop {
+            let (schedule, number) = self.core.shared.schedule();
+            match self.take_under(&schedule, &fragments).await {
+                Ok(()) | Err(Refusal::PartlyTaken(_))
+                    if !self.core.shared.is_newest_schedule(number) =>
+                {
+                    is_repeat = true;
+                }
+                Err(Refusal::Invalid(why)) if is_repeat => {
+                    return Err(Refusal::PartlyTaken(format!(
+                        "the schedule changed during the call, and now {why}"
+                    )));
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    async fn take_under(
+        &self,
+        schedule: &Arc<Schedule>,
+        fragments: &[Bytes],
+    ) -> Result<(), Refusal> {
         let core = &self.core;
-        let parts = self.check(&fragments).await.map_err(Refusal::Invalid)?;
+        let parts = self.check(schedule, fragments).await.map_err(Refusal::Invalid)?;
         // The fragments of a whole set are all too late, or none is.
         let samples = parts
             .iter()
@@ -140,11 +167,15 @@ impl NodeHandle {
 
     /// Checks every fragment, since a worker would only count a bad one, and the host would believe that
     /// its block had gone out. Several threads share a large call.
-    async fn check(&self, fragments: &[Bytes]) -> Result<Vec<Part>, String> {
+    async fn check(
+        &self,
+        schedule: &Arc<Schedule>,
+        fragments: &[Bytes],
+    ) -> Result<Vec<Part>, String> {
         self.check_admissible(fragments)?;
         let has_pool = keelway_pool::most_running() > 1;
         let check = async |run: &[Bytes]| {
-            let (chain, schedule) = (self.core.settings.chain_version, self.core.schedule());
+            let (chain, schedule) = (self.core.settings.chain_version, schedule.clone());
             let (owned, verifier) = (run.to_vec(), self.verifier.clone());
             let job = move || check_fragments(owned, chain, &schedule, verifier);
             if run.len() < fragments.len() {

@@ -5,9 +5,9 @@
 //! `NewLeader` record begins another version, whose block comes as `late`. The earlier one stays in the log.
 
 use bytes::Bytes;
-use keelway_fragment::SetKey;
+use keelway_fragment::{PublicKey, Schedule, SetKey};
 use keelway_log::Position;
-use keelway_types::{AbandonReason, Command, Record, Tag, WindowState};
+use keelway_types::{AbandonReason, Command, Record, WindowState};
 
 use super::row::{Logged, TaggedClaim};
 use super::slot::Slot;
@@ -28,8 +28,39 @@ impl Sequencer {
         self.commands.extend(self.doubted.iter().map(|&slot| Command::Forget { slot }));
     }
 
-    /// The schedule has given a tracked slot another leader. What is not logged of it is forgotten, as at the owner.
-    pub fn note_other_leader(&mut self, slot: u64, store: &dyn Store) {
+    /// The key whose sets a tracked slot is collecting.
+    pub fn signer_of(&self, slot: u64) -> Option<&PublicKey> {
+        self.slots.get(&slot)?.signer.as_ref()
+    }
+
+    /// Call it after each batch and each arrival, with the key that signed it.
+    pub fn note_signer(&mut self, slot: u64, signer: &PublicKey) {
+        if self.signer_of(slot) != Some(signer)
+            && let Some(state) = self.slots.get_mut(&slot)
+        {
+            state.signer = Some(*signer);
+        }
+    }
+
+    /// Gives each tracked slot to its leader in `schedule`, and returns the highest that was collecting another key's sets.
+    pub fn follow_leaders(&mut self, schedule: &Schedule, store: &dyn Store) -> Option<u64> {
+        let differing = Vec::from_iter(self.slots.iter().filter_map(|(&slot, state)| {
+            let leader = schedule.leader(slot).filter(|&it| state.signer.as_ref() != Some(it))?;
+            Some((slot, leader, state.signer.is_some()))
+        }));
+        let mut highest = None;
+        for (slot, leader, had_signer) in differing {
+            if had_signer {
+                self.note_other_leader(slot, store);
+                highest = Some(slot);
+            }
+            self.note_signer(slot, leader);
+        }
+        highest
+    }
+
+    /// What is not logged of the slot is forgotten, as at the owner.
+    fn note_other_leader(&mut self, slot: u64, store: &dyn Store) {
         let Some(state) = self.slots.get_mut(&slot).filter(|_| !self.closing.contains_key(&slot))
         else {
             return;
@@ -59,8 +90,8 @@ impl Sequencer {
     }
 
     /// The owner has reported a set that its slot's present leader did not sign.
-    pub fn refuse_unsigned(&mut self, key: SetKey, root: Tag) {
-        self.commands.push(Command::Disown { key, root });
+    pub fn refuse_unsigned(&mut self, slot: u64, signer: PublicKey) {
+        self.commands.push(Command::Disown { slot, signer });
     }
 
     /// The slots that [`Sequencer::doubt_unsigned`] has found, and that are still tracked.
@@ -126,7 +157,7 @@ impl Sequencer {
         self.unloaded.remove(&slot);
         let Some(state) = self.slots.get_mut(&slot) else { return };
         let old = std::mem::replace(state, Slot::new(slot));
-        state.first_segment = old.first_segment;
+        (state.first_segment, state.signer) = (old.first_segment, old.signer);
         for (index, row) in old.rows.from(0) {
             self.forget_root(row.root, SetKey { slot, index });
         }

@@ -27,6 +27,7 @@ use super::{SET_OVERHEAD_BYTES, Sequencer, Store, Turn};
 
 /// Something checked that reaches the sequencer without the workers.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly all arrivals are sets")]
 pub enum Arrival {
     /// The block that follows is another version than the one of which this slot has a torn set.
     RivalOfTorn(u64),
@@ -102,9 +103,11 @@ impl Sequencer {
         if !self.is_collecting(key.slot) {
             return self.log_late_set(&set, logged_at, turn).is_some();
         }
-        self.commands.push(Command::Finish { key, set: KnownSet::whole(&set) });
+        let signer = *set.signer();
+        self.commands.push(Command::Finish { key, set: KnownSet::whole(&set), signer });
         let (repaired, received_unix) = (set.coding().shape.k, turn.now.unix);
-        self.apply(vec![Report::Recovered { set, repaired, received_unix }], turn.now, turn.store);
+        let report = Report::Recovered { set: set.into(), repaired, received_unix };
+        self.apply(vec![report], turn.now, turn.store);
         true
     }
 

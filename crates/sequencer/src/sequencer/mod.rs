@@ -221,7 +221,7 @@ impl Sequencer {
         for report in batch {
             match report {
                 _ if self.closing.contains_key(&report.slot()) => {}
-                Report::Claim { facts, held } => self.take_claim(facts, held, turn),
+                Report::Claim { facts, held, .. } => self.take_claim(*facts, held, turn),
                 Report::Stalled { key, held, .. } => self.note_progress(key, held),
                 Report::Recovered { set, repaired, received_unix } => {
                     let packets = if is_saved_up { 1 } else { set.coding().shape.k };
@@ -230,7 +230,7 @@ impl Sequencer {
                     self.take_whole(&set, repaired, received_unix, turn);
                 }
                 Report::SavedUp { .. } => is_saved_up = true,
-                Report::Failed { facts, proof } => self.take_failure(facts, proof, turn),
+                Report::Failed { facts, proof, .. } => self.take_failure(*facts, proof, turn),
                 Report::Dropped { key, .. } if self.logged_root(key).is_some() => {}
                 Report::Dropped { key, held, reason } => {
                     self.report_drop(key, held.len() as u8, reason, turn);

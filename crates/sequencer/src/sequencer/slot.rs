@@ -50,6 +50,8 @@ pub(super) struct Undelivered {
 #[derive(Default)]
 pub(super) struct Slot {
     number: u64,
+    /// The key whose sets it is collecting. `None` for a restored slot whose leader is not known yet.
+    pub signer: Option<keelway_fragment::PublicKey>,
     pub rows: SetTable<Row>,
     pub collecting: BTreeMap<u32, Paged<Partial>>,
     /// Under Solana's rules it outlasts an expiry, since a `late` block's id may take every root.

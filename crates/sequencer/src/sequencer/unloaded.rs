@@ -82,6 +82,7 @@ impl Sequencer {
     pub(super) fn restored_sets(&self, slot: u64, state: &Slot) -> Option<Command> {
         Some(Command::RestoreSets {
             slot,
+            signer: state.signer,
             sets: self.restored.get(&slot).filter(|_| !self.doubted.contains(&slot))?.clone(),
             drops: state.drops,
             remnants: state.remnant_fragments,

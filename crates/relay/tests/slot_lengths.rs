@@ -67,7 +67,7 @@ fn repaired_fragments_go_down_the_same_tree_for_the_same_time() {
                 key,
                 position,
                 bytes: Default::default(),
-                signer: key(1).public(),
+                signer: PublicKey([0; 32]),
                 source,
                 permit: None,
                 packets: 1,

@@ -473,11 +473,10 @@ impl Subscription {
                     return Ok(false);
                 };
                 event.slot().inspect(|&slot| self.recheck.look_again(slot));
-                if let keelway_types::Event::Gap { start, .. } = event
-                    && self.cursor.may_border_on_filled_holes(start)
-                {
-                    let filled_below = self.filled_below(log)?;
-                    self.cursor.doubt_filled_holes(start, filled_below);
+                if let keelway_types::Event::Gap { start, .. } = event {
+                    let is_far = self.cursor.may_border_on_filled_holes(start);
+                    let filled_below = if is_far { self.filled_below(log)? } else { 0 };
+                    self.cursor.doubt_beyond_search(start, self.floor, filled_below);
                 }
                 let archive = &self.recheck.archive;
                 if let Some(event) =

@@ -345,12 +345,15 @@ impl Cursor {
             && self.ancestry.anchor_under(slot) < newest.saturating_sub(u16::MAX.into())
     }
 
-    /// Notes a logged gap that begins at `slot`, in a log that may have filled in its holes below `filled_below`.
-    /// The missed blocks may go on among those, where the log's own search for them has stopped.
-    pub(crate) fn doubt_filled_holes(&mut self, slot: u64, filled_below: u64) {
-        let filled = self.ancestry.floor()..filled_below;
-        if self.ancestry.anchor_under(slot) < filled_below && !filled.is_empty() {
-            self.tell_in_doubt(filled);
+    /// Notes a logged gap that begins at `slot`. The log's search for missed blocks stops at its `floor`, and where it
+    /// has filled in its holes. With several seats they may go on below, among slots that the cursor has forgotten too.
+    pub(crate) fn doubt_beyond_search(&mut self, slot: u64, floor: u64, filled_below: u64) {
+        let reach = self.ancestry.anchor_under(slot);
+        // Where the cursor has its holes, its own search goes on.
+        let floor = if reach < self.ancestry.forgotten_below() { floor } else { 0 };
+        let unsearched = self.ancestry.floor()..floor.max(filled_below);
+        if self.seats.at(slot) > 1 && reach < unsearched.end && !unsearched.is_empty() {
+            self.tell_in_doubt(unsearched);
         }
     }
 

@@ -137,8 +137,9 @@ fn no_outage_failover_wipe_or_trim_leaves_a_silent_hole() {
     const CALM_FROM: u64 = 460;
     let chains =
         [SeatChain::new(2, 2, ROUNDS), SeatChain::new(3, 3, ROUNDS), SeatChain::new(4, 3, ROUNDS)];
-    let seeds = std::env::var("KEELWAY_SEEDS").map_or(12, |it| it.parse().unwrap());
-    for (seed, chain) in (0..seeds).zip(chains.iter().cycle()) {
+    let first = std::env::var("KEELWAY_FIRST_SEED").map_or(48, |it| it.parse().unwrap());
+    for seed in first..first + 12 {
+        let chain = &chains[seed as usize % chains.len()];
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut outage = |most_rounds| {
             let end = random.random_range(CALM_FROM / 2..CALM_FROM);

@@ -206,7 +206,7 @@ impl Gauge {
         }
     }
 
-    /// Returns the log's peak if the next run must know it: the floor may depend on it, or an older one is saved.
+    /// Returns the log's peak if the next run must know it: the floor may come to depend on it, or an older one is saved.
     pub fn measure(&mut self, disk: &dyn Disk, log_bytes: u64, now: Duration) -> Option<u64> {
         let (limit, size) = (self.options.limit_bytes, disk.size().unwrap_or(u64::MAX));
         let margin = MOST_MARGIN_BYTES.min(size / 8);
@@ -238,7 +238,8 @@ impl Gauge {
         };
         // Some disks shrink as other programs fill their pool, and `least` and the limit shrink with them.
         let is_bound_by_disk = limit >= size / 4 * 3;
-        self.is_peak_saved |= floor_by_peak > least || is_bound_by_disk;
+        // By the time that the floor depends on the peak, the disk may have no room for a new file.
+        self.is_peak_saved |= floor_of(limit) > least || is_bound_by_disk;
         self.is_peak_saved.then_some(self.peak_bytes)
     }
 

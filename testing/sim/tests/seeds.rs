@@ -167,3 +167,9 @@ fn repairs_view_shows_a_torn_set_that_comes_back_to_an_abandoned_slot() {
         keelway_sim::run(seed).unwrap();
     }
 }
+
+/// Bug 12110.
+#[test]
+fn a_restart_on_a_full_disk_does_not_forget_how_large_the_log_was() {
+    keelway_sim::run(52_710_494).unwrap();
+}

@@ -50,6 +50,29 @@ fn restarts_give_a_greedy_program_no_more_of_the_log() {
     assert!((peak * 2 / 5..peak * 3 / 5).contains(&disk.used_bytes()), "{}", disk.used_bytes());
 }
 
+/// Bug 12110.
+#[test]
+fn a_disk_that_fills_before_a_grown_log_is_measured_does_not_cost_it_its_floor() {
+    let (disk, mut model) = (SimDisk::new(1), Model::new(1));
+    disk.set_size(4 * DISK_BYTES);
+    let mut log = Log::open(Arc::new(disk.clone()), OPTIONS).unwrap();
+    model.write(&mut log, 10).unwrap();
+    log.measure_room(Duration::ZERO);
+    while model.kept_from == 0 {
+        model.write(&mut log, 1).unwrap();
+    }
+    let peak = disk.used_bytes();
+    for _ in 0..5 {
+        for _ in 0..30 {
+            disk.set_capacity(Some(disk.used_bytes()));
+            make_room(&mut log, &mut model);
+        }
+        drop(log);
+        log = Log::open(Arc::new(disk.clone()), OPTIONS).unwrap();
+    }
+    assert!((peak * 2 / 5..peak * 3 / 5).contains(&disk.used_bytes()), "{}", disk.used_bytes());
+}
+
 #[test]
 fn a_log_on_a_crowded_disk_leaves_room_for_other_files_and_takes_it_back() {
     let (disk, mut model, mut log) = full_log();

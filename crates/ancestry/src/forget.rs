@@ -4,7 +4,6 @@
 //! | --- | --- |
 //! | a block's id, or an abandoned slot's parent | the holes under that slot, once a block descends from it |
 //! | whether an old slot has ended | that slot, in [doubt](Doubt), once a block names it |
-//! | the older part of one seat's outage | all forgotten slots, in doubt, once its newest block is given up |
 //! | one of too many missing parents | a range of slots around it, in doubt |
 
 use std::collections::BTreeMap;
@@ -116,7 +115,7 @@ impl Ancestry {
                 suspected.insert_run(hole);
             }
         }
-        let outage_from = self.seats_outages().map(|(_, lowest)| lowest).min();
+        let outage_from = self.seats_outages().min();
         suspected.insert_run(outage_from.unwrap_or(u64::MAX)..u64::MAX);
         let most_spared = if outage_from.is_some() { 2 * most } else { most };
         let (mut plain, mut spared) = (Vec::<Range<u64>>::new(), Vec::new());
@@ -135,26 +134,15 @@ impl Ancestry {
         self.ended.insert_runs(plain.into_iter().chain(spared));
     }
 
-    /// Doubts the forgotten slots below `end` if a seat's missing ancestors below it may go on among them.
-    pub fn doubt_forgotten_outages(&mut self, end: u64) {
-        let forgotten = self.floor..self.forgotten_below.min(end);
-        let goes_on = |(stride, lowest): (u64, u64)| {
-            lowest < end && lowest.saturating_sub(stride) < self.forgotten_below
-        };
-        if !forgotten.is_empty() && self.seats_outages().any(goes_on) {
-            self.doubt.slots.insert_run(forgotten);
-        }
-    }
-
-    /// For each outage of one seat among several, how far apart its slots are, and where its lowest hole begins.
-    fn seats_outages(&self) -> impl Iterator<Item = (u64, u64)> {
+    /// For each outage of one seat among several, where its lowest hole begins.
+    fn seats_outages(&self) -> impl Iterator<Item = u64> {
         let mut walks = BTreeMap::new();
         self.owed.keys().rev().filter_map(move |&slot| {
             let seat = Some(self.seats.of(slot)).filter(|seat| seat.stride() > 1)?;
             let walked_to = Some(walks.entry(seat).or_insert(u64::MAX)).filter(|to| slot < **to)?;
             let own = self.holes_under(slot).filter(|hole| seat.may_have_one_of(hole.clone()));
             *walked_to = own.last()?.start;
-            Some((seat.stride(), *walked_to))
+            Some(*walked_to)
         })
     }
 

@@ -149,6 +149,7 @@ pub(crate) fn tell_loss(cursor: &mut Cursor, loss: Loss) -> proto::Event {
     match loss {
         Loss::OpenSlot(slot) => abandon(cursor, slot, LOST),
         Loss::Gap(slots) => {
+            cursor.doubt_under_own_gap(&slots);
             let gap = gap(&slots, cursor.may_have_had_gap(*slots.start()));
             end_alone(cursor, slots, gap)
         }

@@ -473,10 +473,13 @@ impl Subscription {
                     return Ok(false);
                 };
                 event.slot().inspect(|&slot| self.recheck.look_again(slot));
-                if let keelway_types::Event::Gap { start, .. } = event {
+                // The log's search for missed blocks stops at its floor, and where it has filled in its holes.
+                if let keelway_types::Event::Gap { start, .. }
+                | keelway_types::Event::Abandoned { slot: start, .. } = event
+                {
                     let is_far = self.cursor.may_border_on_filled_holes(start);
                     let filled_below = if is_far { self.filled_below(log)? } else { 0 };
-                    self.cursor.doubt_beyond_search(start, self.floor, filled_below);
+                    self.cursor.doubt_if_outage_reaches(start, self.floor.max(filled_below));
                 }
                 let archive = &self.recheck.archive;
                 if let Some(event) =

@@ -160,7 +160,6 @@ impl Cursor {
 
     fn give_up_through(&mut self, last: Option<u64>) {
         if let Some((first, last)) = self.owed_from.zip(last) {
-            self.ancestry.doubt_forgotten_outages(last.saturating_add(1));
             self.unavailable.insert_slots(first..=last);
         }
     }
@@ -345,15 +344,25 @@ impl Cursor {
             && self.ancestry.anchor_under(slot) < newest.saturating_sub(u16::MAX.into())
     }
 
-    /// Notes a logged gap that begins at `slot`. The log's search for missed blocks stops at its `floor`, and where it
-    /// has filled in its holes. With several seats they may go on below, among slots that the cursor has forgotten too.
-    pub(crate) fn doubt_beyond_search(&mut self, slot: u64, floor: u64, filled_below: u64) {
-        let reach = self.ancestry.anchor_under(slot);
-        // Where the cursor has its holes, its own search goes on.
-        let floor = if reach < self.ancestry.forgotten_below() { floor } else { 0 };
-        let unsearched = self.ancestry.floor()..floor.max(filled_below);
-        if self.seats.at(slot) > 1 && reach < unsearched.end && !unsearched.is_empty() {
-            self.tell_in_doubt(unsearched);
+    /// Notes that the consumer has missed `slot`, and that nothing shows which slots below `unknown_below` it has
+    /// missed too. With one seat an outage is one hole. With several, it may go on there from a few rounds above.
+    pub(crate) fn doubt_if_outage_reaches(&mut self, slot: u64, unknown_below: u64) {
+        let unknown = self.ancestry.floor()..unknown_below;
+        if self.seats.at(slot) > 1
+            && self.ancestry.anchor_under(slot) < unknown_below
+            && !unknown.is_empty()
+        {
+            self.tell_in_doubt(unknown);
+        }
+    }
+
+    /// Call it before a gap of the consumer's own. No log searches under that, and the cursor can only as far as it remembers.
+    pub(crate) fn doubt_under_own_gap(&mut self, slots: &RangeInclusive<u64>) {
+        let (first, seats) = (*slots.start(), self.seats.at(*slots.start()));
+        // Such gaps come lowest first, so the one of the round before has done this.
+        let follows_gap = |slot: u64| self.blockless.slots.contains(&slot.saturating_sub(seats));
+        if self.blockless.has_left_a_log && !slots.clone().take(seats as usize).all(follows_gap) {
+            self.doubt_if_outage_reaches(first, self.ancestry.forgotten_below().min(first));
         }
     }
 

@@ -137,8 +137,11 @@ fn no_outage_failover_wipe_or_trim_leaves_a_silent_hole() {
     const CALM_FROM: u64 = 460;
     let chains =
         [SeatChain::new(2, 2, ROUNDS), SeatChain::new(3, 3, ROUNDS), SeatChain::new(4, 3, ROUNDS)];
-    let first = std::env::var("KEELWAY_FIRST_SEED").map_or(48, |it| it.parse().unwrap());
-    for seed in first..first + 12 {
+    let first = std::env::var("KEELWAY_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
+    // Each of the last ones has shown a hole of its own.
+    for seed in
+        (first..first + 6).chain([52, 67, 90, 102, 211, 224].into_iter().filter(|_| first == 0))
+    {
         let chain = &chains[seed as usize % chains.len()];
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut outage = |most_rounds| {

@@ -349,31 +349,56 @@ void blast(const u8 *buf, long n, long total, const int *ports, int np, const u6
   close(q.fd);
 }
 
-// Well-formed fragments with a real signature of something else, all different, over the window.
-void bogus(const u8 *model, const int *ports, int np, double genesis, double t0, double t1,
-           double rate, int len) {
-  fixed_len = len;
+typedef struct {
+  // So many fragments share a set, each at a position of its own. So many groups share a signature.
+  int group, repeats;
+  // They name one of `slots` slots, from so far after the tip on.
+  int first, slots;
+  // Whether the signatures' first bytes differ, by which the kernel picks a socket.
+  int varies;
+  int seed;
+} Forger;
+
+// Well-formed fragments with a real signature of something else, each with a root of its own.
+void forge(const u8 *model, const int *ports, int np, double genesis, double t0, double t1,
+           double rate, const Forger *how) {
   Q q = {socket(AF_INET, SOCK_DGRAM, 0)};
-  u64 s = t0;
+  u64 s = (u64)t0 + ((u64)how->seed << 40), slot = 0, r = 0;
+  u32 set = 0;
   static __thread u8 b[32][W + 64];
   for (long j = 0; t0 + j / rate < t1;) {
     until(t0 + j / rate + .0002);
     double t = now();
     for (int i = 0; i < 32 && t0 + j / rate <= t; i++, j++) {
+      long nth = j % (how->group * how->repeats);
+      if (!nth) {
+        slot = (t - genesis) / .4 + how->first + rnd(&s) % how->slots;
+        r = rnd(&s);
+        set = rnd(&s) % 65000;
+      }
       u8 *f = b[i];
+      u32 ix = set + nth % how->group;
+      u64 payload = r + nth;
       memcpy(f, model, W);
-      u64 slot = (t - genesis) / .4 - 148 + rnd(&s) % 163, r = rnd(&s);
-      u32 ix = rnd(&s) % 65000;
       memcpy(f + 65, &slot, 8);
       memcpy(f + 73, &ix, 4);
-      memcpy(f + 79, &ix, 4);
-      memcpy(f + 100, &r, 8);
+      memcpy(f + 79, &set, 4);
+      memcpy(f + 100, &payload, 8);
       memcpy(f + 32, &r, 8);
+      if (how->varies)
+        memcpy(f, &r, 2);
       out_to(&q, f, ports, np, 0);
     }
     flush(&q);
   }
   close(q.fd);
+}
+
+// Lone forgeries over the whole window.
+void bogus(const u8 *model, const int *ports, int np, double genesis, double t0, double t1,
+           double rate, int len) {
+  fixed_len = len;
+  forge(model, ports, np, genesis, t0, t1, rate, &(Forger){1, 1, -148, 163});
 }
 
 // Sends fragment idx[j] at t0+t[j], and writes back when it really left.

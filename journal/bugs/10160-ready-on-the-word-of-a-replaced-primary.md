@@ -15,7 +15,7 @@ The old primary and the other member then restart together, while their packets 
 It needs no cut either, since the hint takes a greeting and a challenge to follow, and the poll of the old address can win that race.
 
 **Fix.** A node that is catching up asks each member where it last knew it (`crates/peers/src/net/recall.rs`). So a silent last address counts as a silent member, and the rules for catching up are unchanged.
-It turns to the old address once the last one refuses or has another key, or a node with as late a takeover answers. The file `addresses` now keeps the other members' takeovers, on lines that 0.7.0 passes over.
+It turns to the old address once a node with as late a takeover answers there. At first it also did so once the last address refused, which was [bug 11031](11031-resets-make-starters-ready.md). The file `addresses` now keeps the other members' takeovers, on lines that 0.7.0 passes over.
 
 **The price.** In a cluster of two, the node that took over may vanish with its machine, and the old primary come back, while the other member is down. That member then stays unready until `set-identity` runs on the old primary, or it gets `--cold-start`. Its status names the silent address.
 

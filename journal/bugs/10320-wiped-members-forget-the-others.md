@@ -1,13 +1,15 @@
 # 10320: members that lose their disks together forget the others
 
-Status: open
+Status: fixed
 
-**Trigger.** Seed 6700 of the simulator of whole nodes. Three members join by entrypoints. Both entrypoints are wiped while the third member is down.
+**Trigger.** Seed 6700 of the simulator of whole nodes. Three members join by entrypoints. Both entrypoints are wiped while the third member is down. A model then showed it on real nodes.
 
-**How it shows.** The two begin a new cluster and are ready. A fetch of a block that only the third holds gives `not_found` with no unreachable peer.
+**How it showed.** The two began a new cluster and were ready. A fetch of a block that only the third held gave `not_found` with no unreachable peer, and `MayLead` offered no parent.
 
-**Why it is open.** The contract lets a node say that nobody has a block only if no peer was unreachable, and makes no exception for this. The simulator excuses it in `may_miss_members`, which must go with the fix.
+**Cause.** Every copy of the third member's record was gone or out of reach, which looks just like the first two nodes of a new cluster. The node guessed that it was one.
 
-**Why no node can know.** Every copy of the third member's record is gone or out of reach. Its key has stake, but so have the validators that run no node, and a chain may adopt Keelway a few validators at a time. So this looks just like the first two nodes of a new cluster.
+**Fix.** Until a node has once been ready on its folder, all stake without a record counts as silent, and it stores no records. A founder says with `--cold-start` that the cluster is new. See [the rule and its cost](../evidence.md).
 
-**The option that we did not take.** Count each staked key without a record as unreachable. Then no node of a partly adopted chain could ever say that nobody has a block. A peer list avoids the case, and so does one entrypoint that keeps its disk and is in reach.
+**What stays a limit.** Wiped members that have five eighths of all stake start by themselves, as a new chain's must. They can't tell a member that is out of reach from a validator that runs no node, so their denials don't count it as unreachable. Counting each staked key without a record would keep every node of a partly adopted chain from ever saying that nobody has a block.
+
+**Tests.** `stake_without_a_record_is_silent_until_the_node_has_once_been_ready`, and `an_entrypoint_that_has_lost_its_disk_founds_no_second_cluster`.

@@ -16,4 +16,4 @@ Found by a model repeating the script of [4312](4312-ready-after-cut-beside-a-st
 
 **Cost.** Two or three members that start together take 14 s to be ready if no other runs and a third of the members' machines are off or hang.
 
-**Tests.** `two_starters_wait_for_peers_that_are_silent_at_first` and `ready_on_a_starters_word.py`. `silent_peers_hold_a_start_for_14_s_and_only_if_they_are_a_third_and_no_other_serves` and `starters_do_not_wait_for_peers_that_refuse_connections` bound the cost.
+**Tests.** `two_starters_wait_for_peers_that_are_silent_at_first` and `ready_on_a_starters_word.py`. `silent_peers_hold_a_start_for_14_s_and_only_if_they_are_a_third_and_no_other_serves` bounds the cost.

@@ -12,7 +12,7 @@ This is what is left of bug 9020.
 
 **What we did not do.** It could be unready from the start. But hosts that follow the manual of 0.7.0, and rigs such as that of `cursor_forgets_parent.py`, wait for such a node to be ready before they set its tip, and would wait for ever. So it is still ready while it has heard no leader.
 
-**Test.** `a_node_without_a_tip_is_unready_once_it_has_refused_a_leaders_fragment`.
+**Test.** `a_node_is_not_ready_until_its_host_has_set_a_tip`.
 
 **Judged again for 0.8.0.** Is the rest a wrong answer? The contract has two conditions. A node needs "a tip and a leader for it", and the manual of 0.7.0 defines that tip as slot 0, whose leader this node has. And it must not know that it refuses the chain's blocks, which it does only once a leader has signed one.
 Until then it looks just like the first node of a new chain, which takes every block that comes. The contract's own scripts read it that way too: `cursor_forgets_parent.py` and `trim_gaps_running_slot.py` wait for such a node to be ready before they set its tip. So we left it.

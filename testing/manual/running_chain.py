@@ -81,7 +81,7 @@ def start(folder: Path, readers_folder: Path) -> dict[str, str]:
     own = "--identity member/identity.json --data-dir data"
     run = (
         f"keelway run {own} --rpc {rpc} --slot-ms 400 --observers 4 --log-limit 256MiB "
-        f"--listen {MEMBER_ADDRESS} --entrypoint {MEMBER_ADDRESS}"
+        f"--listen {MEMBER_ADDRESS} --entrypoint {MEMBER_ADDRESS} --cold-start"
     )
     lead = f"date | keelway submit - --next {own}"
     with (folder / "member.log").open("w") as log:

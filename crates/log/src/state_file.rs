@@ -19,7 +19,15 @@ pub fn read(disk: &dyn Disk, name: &str, most_bytes: usize) -> io::Result<Bytes>
 
 /// Empty if the file can't be read, so it suits only a file that the node can do without.
 pub fn read_text(disk: &dyn Disk, name: &str) -> String {
-    String::from_utf8_lossy(&read(disk, name, MOST_TEXT_BYTES).unwrap_or_default()).into()
+    try_read_text(disk, name).unwrap_or_default()
+}
+
+/// Empty if there is no such file.
+pub fn try_read_text(disk: &dyn Disk, name: &str) -> io::Result<String> {
+    match read(disk, name, MOST_TEXT_BYTES) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
+        bytes => Ok(String::from_utf8_lossy(&bytes?).into()),
+    }
 }
 
 /// Stores `bytes` durably, with zeros up to a whole block. A crash leaves the old file or the new one.

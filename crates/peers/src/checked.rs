@@ -51,6 +51,15 @@ pub enum CheckedAnswer {
     CatchingUp,
     /// For a poll: the polled slots, and at most two others.
     Holdings(Offers),
+    /// The same, from a peer that says more. See [`Answer::List`].
+    List {
+        /// As in [`Self::Holdings`].
+        offers: Offers,
+        /// Each seat's newest block.
+        heads: Vec<(u64, Root)>,
+        /// Whether the peer had caught up.
+        is_ready: bool,
+    },
     /// For a survey.
     Blocks(Page),
     /// For a request for sets.
@@ -129,22 +138,15 @@ fn check(request: &Request, answer: Answer, leaders: &impl Leaders) -> Option<Ch
     Some(match (request, answer.into_parts().0) {
         (_, Answer::CatchingUp | Answer::Unknown) => CheckedAnswer::CatchingUp,
         (Request::TakeProof(_), Answer::Taken) => CheckedAnswer::Taken,
-        (Request::Holdings { first_slot, fingerprints, .. }, Answer::Holdings(held)) => {
+        (Request::Holdings { first_slot, fingerprints, .. }, answer) => {
             let polled = *first_slot..first_slot.saturating_add(fingerprints.len() as u64);
-            let (mut offers, others): (BTreeMap<_, _>, BTreeMap<_, _>) =
-                held.into_iter().partition(|(slot, _)| polled.contains(slot));
-            if let Some(&excess) = offers.keys().nth(crate::MAX_OFFERED_SLOTS) {
-                offers.split_off(&excess);
+            match answer {
+                Answer::Holdings(held) => CheckedAnswer::Holdings(Offers::check(polled, held)),
+                Answer::List { held, heads, is_ready } => {
+                    CheckedAnswer::List { offers: Offers::check(polled, held), heads, is_ready }
+                }
+                _ => return None,
             }
-            offers.extend(others.into_iter().rev().take(MOST_UNPOLLED));
-            let mut left = MAX_ANSWER_RANGES;
-            for held in offers.values_mut() {
-                // A whole block is one range.
-                held.ranges.truncate(if held.id.is_some() { 1 } else { 1 + left });
-                held.ranges.shrink_to_fit();
-                left -= held.ranges.len().saturating_sub(1);
-            }
-            CheckedAnswer::Holdings(Offers(offers))
         }
         (Request::Blocks { slots }, answer) => CheckedAnswer::Blocks(Page::check(slots, answer)?),
         (Request::Sets { slot, indices, .. }, Answer::Fragments(mut fragments)) => {
@@ -178,6 +180,25 @@ fn check(request: &Request, answer: Answer, leaders: &impl Leaders) -> Option<Ch
         }
         _ => return None,
     })
+}
+
+impl Offers {
+    fn check(polled: Range<u64>, held: Vec<(u64, Holding)>) -> Self {
+        let (mut offers, others): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            held.into_iter().partition(|(slot, _)| polled.contains(slot));
+        if let Some(&excess) = offers.keys().nth(crate::MAX_OFFERED_SLOTS) {
+            offers.split_off(&excess);
+        }
+        offers.extend(others.into_iter().rev().take(MOST_UNPOLLED));
+        let mut left = MAX_ANSWER_RANGES;
+        for held in offers.values_mut() {
+            // A whole block is one range.
+            held.ranges.truncate(if held.id.is_some() { 1 } else { 1 + left });
+            held.ranges.shrink_to_fit();
+            left -= held.ranges.len().saturating_sub(1);
+        }
+        Self(offers)
+    }
 }
 
 impl Page {

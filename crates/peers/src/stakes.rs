@@ -47,6 +47,13 @@ impl Stakes {
         self.epochs.range(from..).flat_map(|(_, stakes)| stakes.keys()).all(|it| it == key)
     }
 
+    /// All the stake by which the votes of peers are weighed, with a record or without.
+    pub(crate) fn total(&self) -> u128 {
+        let present = self.epochs.range(..=self.present).next_back();
+        let stakes = present.or(self.epochs.first_key_value()).into_iter();
+        stakes.flat_map(|(_, stakes)| stakes.values()).copied().map(u128::from).sum()
+    }
+
     /// The list of these `members`. It has no addresses, since each must first prove its key.
     pub(crate) fn list_of(&self, members: BTreeMap<PublicKey, Upload>) -> Option<PeerList> {
         let line = |(identity, upload)| {

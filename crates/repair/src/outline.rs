@@ -10,7 +10,7 @@ use keelway_fragment::{Positions, Schedule};
 use keelway_log::Position;
 use keelway_peers::{Holding, most_polled_slots};
 use keelway_sequencer::Sequencer;
-use keelway_types::{SlotSet, Window};
+use keelway_types::{Seats, SlotLength, SlotSet, Window};
 
 use crate::{SlotView, View};
 
@@ -34,6 +34,13 @@ pub struct Outline {
     pub(crate) busy: Option<BTreeSet<u64>>,
 }
 
+/// The most slots in a poll from slot `first` on. After a change to fewer seats, the window still has rounds with more.
+pub(crate) fn longest_poll(seats: Seats, first: u64, at_tip: SlotLength) -> u64 {
+    most_polled_slots(
+        seats.among(first..u64::MAX).map(|it| it.stride()).fold(at_tip.seats(), u64::max),
+    )
+}
+
 impl View {
     /// What the sequencer knows. Take it right after a commit, and pass it to
     /// [`LocalLog::complete`](crate::local::LocalLog::complete).
@@ -41,7 +48,8 @@ impl View {
         let end = window.held_above.min(schedule.last_slot().unwrap_or(0)) + 1;
         // A leader who signs early must not push the oldest slots out of what catching up waits for.
         let tail = window.held_below.saturating_sub(window.tip_doubt);
-        let start = tail.max(end.saturating_sub(most_polled_slots(window.slot_length.seats())));
+        let start =
+            tail.max(end.saturating_sub(longest_poll(window.seats, tail, window.slot_length)));
         let polled = start..end.max(start);
         let least_tail =
             window.held_below.saturating_sub(window.tip.saturating_sub(window.least_tip));
@@ -72,6 +80,7 @@ impl View {
             late_proofs: late_proofs.into_iter().map(|(proof, _)| proof).collect(),
             tip: window.tip,
             slot_length: window.slot_length,
+            seats: window.seats,
             outline,
             closed: in_poll(&closed),
             polled,

@@ -18,6 +18,10 @@ pub trait Store {
     /// The slot of the newest complete block, and of the newest conflict if that is later. Must not
     /// wait for the disk.
     fn newest_slots(&self) -> Vec<u64>;
+    /// Each seat's newest block, however old, once that is known. Must not wait for the disk.
+    fn heads(&self) -> Option<Vec<(u64, Root)>> {
+        None
+    }
     /// One of the [proofs that polls no longer cover](crate::View::late_proofs), chosen by a random
     /// `draw`. Must not wait for the disk.
     fn late_proof(&self, _draw: u64) -> Option<(u64, ConflictKind)> {
@@ -86,8 +90,32 @@ pub fn answer(request: &Request, store: &(impl Store + ?Sized)) -> Answer {
     }
 }
 
-/// The answer of a node that is catching up. It offers only what a poll lacks of the blocks that its
-/// own host has submitted, since no other node may have those. Must not wait for the disk.
+/// Makes the answer to a poll into an [`Answer::List`], if the store knows its heads.
+pub fn into_list(answer: Answer, store: &(impl Store + ?Sized), is_ready: bool) -> Answer {
+    let Answer::Holdings(held) = answer else { return answer };
+    match store.heads() {
+        Some(heads) => Answer::List { held, heads, is_ready },
+        None => Answer::Holdings(held),
+    }
+}
+
+/// Whether a starter answers a member's request from its log. A list of old blocks would deny the others.
+pub fn starter_answers(request: &Request) -> bool {
+    request.slot().is_some()
+        || matches!(request, Request::Holdings { .. } | Request::ManyImages { .. })
+}
+
+/// What a starter makes of such an [`answer`]. What it lacks, it may be about to get.
+pub fn without_denial(answer: Answer) -> Answer {
+    match &answer {
+        Answer::Chain(sets) | Answer::Fragments(sets) if sets.is_empty() => Answer::CatchingUp,
+        Answer::Proofs(proofs) if proofs.is_empty() => Answer::CatchingUp,
+        _ => answer,
+    }
+}
+
+/// A starter's answer to anything else, and to askers that can't be given its list. It offers only what a poll lacks
+/// of the blocks that its own host has submitted, since no other node may have those. Must not wait for the disk.
 pub fn answer_unready(
     request: &Request,
     store: &(impl Store + ?Sized),

@@ -276,7 +276,6 @@ fn a_poll_of_a_window_of_many_seats_gets_longer_for_its_answer() {
 
 /// Bug 10305. Three starters offer a block that they have led. Then one is ready, and has the whole window.
 #[test]
-#[should_panic(expected = "it is ready without the window")]
 fn a_starter_that_becomes_ready_does_not_count_by_its_first_answer() {
     let (mut repairer, mut view) = start(11, 10);
     view.lacking = Lacking::new(0..10, SlotSet::default(), SlotSet::default());
@@ -288,7 +287,6 @@ fn a_starter_that_becomes_ready_does_not_count_by_its_first_answer() {
     for millis in (0..1500).step_by(50) {
         let (now, mut actions) = (Duration::from_millis(millis), Vec::new());
         repairer.step(&view, &Unlisted, now, &mut actions);
-        assert!(*repairer.readiness() != Readiness::Ready || millis > 400);
         assert!(*repairer.readiness() != Readiness::Ready, "it is ready without the window");
         let mut answer = |peer, call: &_, answer| {
             let reply = scripted::reply(call, answer, &Unlisted);

@@ -64,7 +64,8 @@ impl Far {
             for action in actions {
                 let Action::Call { peer, call } = action else { continue };
                 let is_slow = matches!(scripted::request(&call), Request::Sets { .. });
-                let trips = if self.called.insert(peer) || is_slow { 3 } else { 1 };
+                let is_poll = matches!(call.request, Request::Holdings { .. });
+                let trips = if is_poll && self.called.insert(peer) || is_slow { 3 } else { 1 };
                 self.calls.push_back((self.now + self.round_trip * trips, peer, call));
             }
             self.now += STEP;
@@ -89,9 +90,9 @@ impl Far {
             Request::Holdings { .. } if self.offered > 0 => {
                 let ranges = std::iter::once(0..self.offered).collect();
                 let held = Holding { ranges, ..Holding::default() };
-                Answer::Holdings((0..100).map(|slot| (slot, held.clone())).collect())
+                ready_list((0..100).map(|slot| (slot, held.clone())).collect())
             }
-            Request::Holdings { .. } => Answer::Holdings(Vec::new()),
+            Request::Holdings { .. } => ready_list(Vec::new()),
             _ => Answer::CatchingUp,
         }
     }
@@ -99,6 +100,10 @@ impl Far {
     fn megabytes(&self) -> usize {
         self.view.slots.values().map(|it| it.holding.indices()).sum::<usize>() * 963 / 1_000_000
     }
+}
+
+fn ready_list(held: Vec<(u64, Holding)>) -> Answer {
+    Answer::List { held, heads: Vec::new(), is_ready: true }
 }
 
 #[test]

@@ -142,7 +142,7 @@ impl Node {
                 let end = self.held_below.min(first_slot + fingerprints.len() as u64);
                 Answer::Holdings((first_slot..end).map(|slot| (slot, held.clone())).collect())
             }
-            _ => Answer::CatchingUp,
+            _ => Answer::Blocks { held: Vec::new(), listed_below: u64::MAX, reaches_from: 0 },
         }
     }
 }

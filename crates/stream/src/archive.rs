@@ -12,6 +12,7 @@ mod late;
 mod lists;
 mod look_up;
 mod names;
+mod newest;
 mod row;
 mod set_reader;
 mod signed;

@@ -16,13 +16,13 @@ from rigs.cluster import Net, Node, User, main
 EPOCH_SLOTS = 4000
 
 
-async def start(nodes: list[Node], staked: list[Key]) -> None:
+async def start(nodes: list[Node], staked: list[Key], is_cut_off: bool = False) -> None:
     """As their host, gives them one epoch that the last key leads."""
     epoch = epoch_led_by_last(staked, EPOCH_SLOTS)
     await asyncio.gather(*(node.start() for node in nodes))
     for node in nodes:
         assert await node.call("SetEpoch", epoch)
-    for node in nodes:
+    for node in [] if is_cut_off else nodes:
         await until(node.ready, 30)
 
 
@@ -42,7 +42,7 @@ async def case(net: Net) -> bool:
     first.wipe()
     if not CONTROL:
         net.cut([first], others)
-    await start([first], staked)
+    await start([first], staked, is_cut_off=not CONTROL)
     since = net.tip()
     tail = User(first, "--from-slot", since)
     await sleep(12)
@@ -53,7 +53,8 @@ async def case(net: Net) -> bool:
         code, _, refusal = await first.command("fetch", old[0], net.signed[old[0]].id)
         given = [it["slot"] for it in events if it["event"] == "block"]
         net.say("history:", [it["event"] for it in events], error, "| fetch:", code, refusal)
-        denies = "cut off" not in error and given != old or "cut off" not in refusal and code != 0
+        waits = ["cut off" in it or "catching up" in it for it in (error, refusal)]
+        denies = not waits[0] and given != old or not waits[1] and code != 0
         return denies, given == old and code == 0
 
     denies, _ = await ask()

@@ -54,7 +54,7 @@ impl Conduct {
     ) -> Option<Answer> {
         Some(match (self, honest) {
             (Self::Silent, _) => return None,
-            (Self::Boasts, Answer::Holdings(_) | Answer::CatchingUp) => {
+            (Self::Boasts, Answer::Holdings(_) | Answer::List { .. } | Answer::CatchingUp) => {
                 Answer::Holdings(slots.map(|slot| (slot, boast(slot))).collect())
             }
             (Self::Withholds | Self::Boasts, Answer::Fragments(_)) => Answer::Fragments(Vec::new()),

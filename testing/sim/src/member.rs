@@ -14,7 +14,7 @@ use keelway_peers::checked::OpenCalls;
 use keelway_peers::{Answer, Call, Message, PeerList, Reply, Request};
 use keelway_relay::Routes;
 use keelway_repair::local::{Chain, LocalLog};
-use keelway_repair::serve::{Store, answer};
+use keelway_repair::serve::{Store, answer, into_list, starter_answers, without_denial};
 use keelway_repair::{Action, Readiness, Repairer, View};
 use keelway_sequencer::Arrival;
 use keelway_testnet::traffic::Liar;
@@ -235,6 +235,9 @@ impl Member {
                 if is_usable { earlier } else { View::default() },
                 0,
             );
+            if self.log.heads().is_none() {
+                self.log.search_heads(window.last + 1);
+            }
             anyhow::ensure!(
                 view.slots == whole.slots && view.busy().eq(whole.busy()),
                 "repair's kept view is stale: {:?}, and not {:?}",
@@ -354,6 +357,8 @@ impl Member {
         }
         let honest = if self.is_ready() {
             self.log.answer_repair(&call.request)
+        } else if starter_answers(&call.request) && self.log.heads().is_some() {
+            into_list(without_denial(answer(&call.request, &self.log)), &self.log, false)
         } else {
             Answer::CatchingUp
         };

@@ -18,7 +18,8 @@ const WITNESSES: usize = 3;
 /// A liar may name a block that no leader signed, over indices that the asker has. It owes nothing then.
 pub(crate) fn without_false_ids(reply: &Reply, from: usize, at: &Moment<'_>) -> Reply {
     let mut reply = reply.clone();
-    if let (Conduct::Lies, Answer::Holdings(held)) = (at.scenario.conduct[from], &mut reply.answer)
+    if let (Conduct::Lies, Answer::Holdings(held) | Answer::List { held, .. }) =
+        (at.scenario.conduct[from], &mut reply.answer)
     {
         for (slot, held) in held {
             let sets = at.truth.blocks.get(slot).map_or(&[][..], |block| &block.sets);
@@ -85,7 +86,7 @@ impl Wiretap {
         }
         let polled = self.polled.get(&peer).cloned().unwrap_or_default();
         let blocks = match &reply.answer {
-            Answer::Holdings(held) => held
+            Answer::Holdings(held) | Answer::List { held, .. } => held
                 .iter()
                 .filter(|(slot, held)| polled.contains(slot) && held.id.is_some())
                 .map(|(slot, _)| *slot)

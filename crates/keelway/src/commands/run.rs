@@ -37,7 +37,7 @@ pub struct Args {
     settings: SettingsArgs,
     // It lets a chain start while many machines are off. It is off because a cut looks the same; turn it on
     // only if no silent member has newer blocks. See journal/unready-when-unsure.md.
-    /// Become ready even if over a third of the members don't answer and the rest are starting too. Use it only if no absent member has newer blocks
+    /// Be ready, and begin a chain, even if over a third of the members are silent. Use it only if no absent member has newer blocks, as when you found a cluster
     #[arg(long)]
     cold_start: bool,
     // It keeps a node ready on a halted chain whose other members lie. It is off because a stuck tip looks

@@ -42,8 +42,7 @@ pub async fn find(
     id: Root,
     turn: &Turn,
 ) -> Result<WaitingBlock, Refusal> {
-    node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
-    node.core.require_leaders().map_err(Refusal::CatchingUp)?;
+    node.core.verdict().denies.map_err(Refusal::CatchingUp)?;
     find_anywhere(
         node,
         Wanted { block: (slot, id), if_gone: Refusal::NotFound },

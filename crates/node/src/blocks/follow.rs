@@ -31,7 +31,7 @@ impl NodeHandle {
 }
 
 pub fn check_caught_up(node: &NodeHandle) -> Result<(), Refusal> {
-    node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)
+    node.core.verdict().serves.map_err(Refusal::CatchingUp)
 }
 
 /// Returns the block only if the log can't take it. Otherwise it has the block logged, so that

@@ -78,8 +78,7 @@ impl History {
         if head.is_some() && !again.is_empty() {
             return Err(Refusal::Invalid("a request can't have both `chain` and `again`".into()));
         }
-        node.core.readiness.lock().may_serve().map_err(Refusal::CatchingUp)?;
-        node.core.require_leaders().map_err(Refusal::CatchingUp)?;
+        node.core.verdict().denies.map_err(Refusal::CatchingUp)?;
         if let Some(head) = head {
             let store = LogAndPeers::new(node, turn);
             return Ok(Self(Kind::Chain(Chain::new(store, head, first_slot..=last_slot).into())));

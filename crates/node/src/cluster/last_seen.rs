@@ -12,11 +12,11 @@ use std::time::Duration;
 
 use keelway_fragment::PublicKey;
 use keelway_log::Disk;
-use keelway_log::state_file::{read_text, replace_text};
+use keelway_log::state_file::replace_text;
 use keelway_peers::net::{Directory, LaterTakeover};
 use keelway_pool::Task;
 
-const FILE_NAME: &str = "addresses";
+pub const FILE_NAME: &str = "addresses";
 /// Many members may move at once, and one may never stop.
 const WRITE_AFTER: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
@@ -42,7 +42,7 @@ impl LastSeen {
     }
 }
 
-pub fn read(folder: &dyn Disk) -> LastSeen {
+pub fn parse(text: &str) -> LastSeen {
     let parse = |line: &str| {
         let (key, address) = line.split_once(' ')?;
         Some((key.parse().ok()?, address.parse().ok()?))
@@ -52,7 +52,6 @@ pub fn read(folder: &dyn Disk) -> LastSeen {
         let (identity, number) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
         Some(LaterTakeover { identity, number, address: words.next()?.parse().ok() })
     };
-    let text = read_text(folder, FILE_NAME);
     LastSeen {
         addresses: text.lines().filter_map(parse).collect(),
         later_takeover: text.lines().find_map(|line| parse_takeover(line, LATER)),

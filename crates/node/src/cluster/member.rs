@@ -1,10 +1,12 @@
 //! A member's or a spare's place in the cluster, and the files that keep it.
 
+use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use keelway_api::proto::MemberStatus;
 use keelway_fragment::{Keypair, PublicKey, Signer};
+use keelway_log::state_file::try_read_text;
 use keelway_peers::net::{Directory, Membership, Placement, Role};
 use keelway_peers::{Delegation, PeerList, PeerListError};
 use keelway_pool::Queue;
@@ -65,7 +67,7 @@ impl Member {
         };
         let stored_identity = (signer.public() != configured.public())
             .then(|| delegation.identity_of(signer.public()));
-        let seen = last_seen::read(&*core.folder.disk);
+        let seen = last_seen::parse(&read_stored(core, last_seen::FILE_NAME)?);
         let membership = Membership {
             takeover: stored.filter(|it| it.identity == signer.public()).map_or(0, |it| it.number),
             doubtful_takeover: match record {
@@ -80,7 +82,10 @@ impl Member {
             list,
             entrypoints: settings.entrypoint.clone(),
             stakes,
-            records: records::read(&*core.folder.disk, settings.chain_version),
+            records: records::parse(
+                &read_stored(core, records::FILE_NAME)?,
+                settings.chain_version,
+            ),
             upload: settings.upload,
             zone: settings.zone.clone().unwrap_or_default(),
             primary: settings.primary,
@@ -248,6 +253,16 @@ impl Member {
             differing_peers: it.differing_peers.iter().map(ToString::to_string).collect(),
         }
     }
+}
+
+/// What an earlier run knew of the members. A file that can't be read must not pass for an empty one, since
+/// the node would then be ready without asking them.
+fn read_stored(core: &Core, name: &str) -> io::Result<String> {
+    try_read_text(&*core.folder.disk, name).map_err(|error| {
+        let path = core.settings.data_dir.join(name);
+        let fix = "start again, and if the file is damaged, delete it";
+        io::Error::new(error.kind(), format!("can't read {}: {error}; {fix}", path.display()))
+    })
 }
 
 /// Without a file, the directory makes the list, and takes no notice of this one.

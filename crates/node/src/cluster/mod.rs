@@ -221,6 +221,11 @@ impl Cluster {
         self.peering()?.service.ancestor_at_hand(block).await
     }
 
+    /// Runs a task on the peers' runtime, so that it ends with the node. A lone node drops it.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.peering().map(|peering| peering.runtime.spawn(task));
+    }
+
     /// Begins to fetch the ancestors below `slot` ahead.
     pub async fn walk_below(&self, slot: u64, searched: keelway_repair::net::Searched) {
         if let Some(peering) = self.peering().filter(|_| self.core.can_lend_to_transfers()) {

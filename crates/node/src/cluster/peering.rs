@@ -76,6 +76,7 @@ impl Peering {
         if directory.is_open() {
             runtime.spawn(stakes::follow(core.clone(), directory.clone()));
         }
+        core.readiness.lock().is_observer = standing == Standing::Observer;
         if standing != Standing::Alone {
             publish_start(core);
             let (core, joined) = (core.clone(), directory.joined());

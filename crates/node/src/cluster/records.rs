@@ -7,24 +7,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_log::Disk;
-use keelway_log::state_file::{read_text, replace_text};
+use keelway_log::state_file::replace_text;
 use keelway_peers::net::{Directory, StoredRecord, UncheckedRecord};
 use keelway_pool::Task;
 
-const FILE_NAME: &str = "records";
+pub const FILE_NAME: &str = "records";
 const PROVED: &str = " proved";
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// Among thousands some record is often new, and each write of the file delays the log's syncs.
 /// What a crash loses of it comes back with the first exchange.
 const WRITE_GAP_PER_RECORD: Duration = Duration::from_millis(10);
 
-pub fn read(folder: &dyn Disk, chain_version: u16) -> Vec<StoredRecord> {
+pub fn parse(text: &str, chain_version: u16) -> Vec<StoredRecord> {
     let parse = |line: &str| {
         let bytes = hex::decode(line.trim_end_matches(PROVED)).ok()?;
         let record = UncheckedRecord::parse(&bytes).ok()?.check(chain_version).ok()?;
         Some(StoredRecord { record, is_proved: line.ends_with(PROVED) })
     };
-    read_text(folder, FILE_NAME).lines().filter_map(parse).collect()
+    text.lines().filter_map(parse).collect()
 }
 
 /// Writes the file whenever the records have changed, and once more when it is dropped.

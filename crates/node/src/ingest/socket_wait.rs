@@ -20,6 +20,11 @@ impl SocketWait {
         }
     }
 
+    /// Rises whenever the sockets are backed up in a further period.
+    pub fn mark(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
     /// The longest recent wait, if the sockets are backed up.
     pub fn get(&self, now: Duration) -> Option<Duration> {
         let last = self.0.load(Relaxed);

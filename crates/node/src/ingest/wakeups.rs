@@ -178,6 +178,11 @@ impl Wakeups {
         self.caught_up_us.fetch_max(micros(began), Relaxed);
     }
 
+    /// Whether that has been noted of this time.
+    pub fn has_caught_up_with(&self, time: Duration) -> bool {
+        self.caught_up_us.load(Relaxed) >= micros(time)
+    }
+
     /// Whether the work is so late that this helper is needed.
     pub fn is_late(&self, helper: usize, now: Duration) -> bool {
         self.helpers_needed(now) > helper

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_api::{NodeStatus, Refusal};
+use keelway_api::Refusal;
+use keelway_api::proto::BlockName;
 use keelway_fragment::Schedule;
 use keelway_pool::Queue;
-use keelway_produce::Rotation;
+use keelway_produce::{Fetched, Lists, Rotation};
 use keelway_types::Window;
 
 use crate::core::Core;
@@ -64,8 +65,24 @@ impl keelway_produce::Node for ApiBackend {
         self.0.core.schedule()
     }
 
-    fn status(&self) -> NodeStatus {
-        self.0.status()
+    fn check_may_lead(&self) -> Result<(), String> {
+        self.0.core.verdict().leads
+    }
+
+    fn lists(&self) -> Result<Option<Lists>, String> {
+        self.0.core.verdict().lists
+    }
+
+    async fn judge_waiting_packets(&self) {
+        super::waiting::judge_packets(&self.0.core).await;
+    }
+
+    fn fetch_old(&self, block: BlockName) -> Fetched {
+        super::old_parents::fetch(&self.0, block)
+    }
+
+    fn seek_first_block(&self) {
+        *self.0.core.leading.first_block_sought_at.lock() = Some(tokio::time::Instant::now());
     }
 
     fn check_can_lead(&self) -> Result<(), Refusal> {

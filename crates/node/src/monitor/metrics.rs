@@ -22,7 +22,7 @@ use crate::NodeHandle;
 pub fn render(node: &NodeHandle) -> String {
     let history = node.core.history.lock().clone();
     let queued_bytes = node.core.shared.owner().report_bytes() as u64;
-    let is_serving = node.core.readiness.lock().may_serve().is_ok();
+    let is_serving = node.core.verdict().serves.is_ok();
     let block_waits = history.chain.lock().waits.clone();
     let mut registry = Registry::default();
     registry.register_collector(Box::new(Snapshot {

@@ -118,10 +118,7 @@ pub fn health(core: &Core) -> Result<(), String> {
 
 /// The one verdict behind `/ready`, the metric `ready` and the status.
 pub fn readiness(core: &Core) -> Result<(), String> {
-    health(core).and_then(|()| core.folder.verdict())?;
-    core.readiness.lock().verdict()?;
-    core.chain_verdict()?;
-    crate::cluster::takes_hosts_blocks(core)
+    core.verdict().ready
 }
 
 pub fn window(core: &Core) -> proto::Window {

@@ -188,8 +188,7 @@ async fn a_peer_that_answers_first_with_another_versions_last_set_fails_no_fetch
         [0, 1].map(|version| Led::new(OLD, None, Quirks { version, ..Quirks::default() }));
     let (truth, lie) = (images_of(&wanted.block).await, images_of(&other.block).await.remove(0));
     let mut rig = solana_rig(5);
-    (0..3).for_each(|node| rig.start(node));
-    rig.until_ready().await;
+    rig.start_cold(3).await;
 
     // The liar is asked a second time only once the fetch has taken its set.
     let (is_misled, id) = (watch::Sender::new(false), watch::Sender::new(wanted.id));

@@ -95,8 +95,7 @@ impl Stage {
     async fn new(players: usize, sets: usize) -> Self {
         let (mut rig, block) = (Rig::new(2 + players), Block::new(SLOT, sets, 0));
         rig.preload(0, &[&block]).await;
-        (0..2).for_each(|node| rig.start(node));
-        rig.until_ready().await;
+        rig.start_cold(2).await;
         let images = Arc::new(images_at_node_0(&rig, &block).await);
         rig.stop(0);
         Self { rig, block, images }

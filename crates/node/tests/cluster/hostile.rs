@@ -31,11 +31,25 @@ fn poll() -> Request {
     Request::Holdings { first_slot: TIP - 150, salt: 0, fingerprints: vec![0; 166] }
 }
 
+fn of_last_release(node: usize) -> Endpoint {
+    Endpoint::speaking(3..=4, Arc::new(key(node)), CHAIN)
+}
+
+/// A starter lists nothing until it has read its log.
+async fn first_list(connection: &mut Connection) -> Answer {
+    let since = Instant::now();
+    loop {
+        match ask(connection, poll()).await.unwrap() {
+            Answer::CatchingUp => assert!(since.elapsed() < PATIENCE),
+            list => return list,
+        }
+    }
+}
+
 /// Node 0 holds `block`, nodes 0 and 1 are ready, and the others are only listed.
 async fn serving(mut rig: Rig, block: &Block) -> Rig {
     rig.preload(0, &[block]).await;
-    (0..2).for_each(|node| rig.start(node));
-    rig.until_ready().await;
+    rig.start_cold(2).await;
     rig
 }
 
@@ -63,19 +77,49 @@ async fn only_a_listed_key_of_the_same_chain_is_served() {
         assert!(try_poll(from).await.is_err());
     }
     until("all three are counted", || rig.counts(0).refused_connections == 3).await;
-    assert!(matches!(try_poll(endpoint(2)).await, Ok(Answer::Holdings(slots)) if slots.len() == 1));
+    assert!(
+        matches!(try_poll(endpoint(2)).await, Ok(Answer::List { held, .. }) if held.len() == 1)
+    );
     assert!(endpoint(2).connect(key(1).public(), rig.peers[0].address).await.is_err());
 }
 
 #[tokio::test]
-async fn a_node_that_is_catching_up_gives_peers_nothing() {
+async fn a_node_that_is_catching_up_gives_peers_of_the_last_release_nothing() {
+    let mut rig = Rig::new(2);
+    let block = Block::new(TIP, 1, 0);
+    rig.preload(0, &[&block]).await;
+    rig.start(0);
+    first_list(&mut connect(&rig, &endpoint(1), 0).await.unwrap()).await;
+    let mut connection = connect(&rig, &of_last_release(1), 0).await.unwrap();
+    let sets = Request::Sets { slot: TIP, indices: 0..32, held: Vec::new() };
+    for request in [poll(), sets, Request::Chain { slot: TIP, root: block.id(), indices: 32 }] {
+        assert_eq!(ask(&mut connection, request).await.unwrap(), Answer::CatchingUp);
+    }
+}
+
+/// Bug 10305.
+#[tokio::test]
+async fn a_node_that_is_catching_up_lists_and_serves_its_log_and_denies_nothing() {
     let mut rig = Rig::new(2);
     let block = Block::new(TIP, 1, 0);
     rig.preload(0, &[&block]).await;
     rig.start(0);
     let mut connection = connect(&rig, &endpoint(1), 0).await.unwrap();
-    let sets = Request::Sets { slot: TIP, indices: 0..32, held: Vec::new() };
-    for request in [poll(), sets, Request::Chain { slot: TIP, root: block.id(), indices: 32 }] {
+    let Answer::List { held, heads, is_ready } = first_list(&mut connection).await else {
+        panic!()
+    };
+    assert!(matches!(held[..], [(TIP, _)]) && heads == [(TIP, block.id())] && !is_ready);
+    let sets = |slot| Request::Sets { slot, indices: 0..32, held: Vec::new() };
+    let chain = |slot| Request::Chain { slot, root: block.id(), indices: 32 };
+    assert!(
+        matches!(ask(&mut connection, sets(TIP)).await, Ok(Answer::Fragments(it)) if it.len() == 32)
+    );
+    assert!(
+        matches!(ask(&mut connection, chain(TIP)).await, Ok(Answer::Chain(it)) if it.len() == 1)
+    );
+    let blocks = Request::Blocks { slots: std::iter::once(0..TIP).collect() };
+    for request in [sets(TIP - 1), chain(TIP - 1), Request::Proofs { slot: TIP, kinds: 1 }, blocks]
+    {
         assert_eq!(ask(&mut connection, request).await.unwrap(), Answer::CatchingUp);
     }
 }
@@ -87,7 +131,9 @@ async fn a_poll_is_told_of_all_that_is_durable() {
     for held in 2..10 {
         rig.nodes[&0].submit_fragments(Block::new(TIP - held, 1, 0).fragments()).await.unwrap();
         rig.nodes[&0].flush().await.unwrap();
-        let Ok(Answer::Holdings(slots)) = ask(&mut connection, poll()).await else { panic!() };
+        let Ok(Answer::List { held: slots, .. }) = ask(&mut connection, poll()).await else {
+            panic!()
+        };
         assert_eq!(slots.len() as u64, held);
     }
 }
@@ -265,7 +311,7 @@ async fn a_node_that_is_catching_up_gives_peers_what_its_host_has_submitted() {
     rig.start(0);
     rig.nodes[&0].submit_fragments(own.fragments()).await.unwrap();
     rig.nodes[&0].flush().await.unwrap();
-    let mut connection = connect(&rig, &endpoint(1), 0).await.unwrap();
+    let mut connection = connect(&rig, &of_last_release(1), 0).await.unwrap();
     // Polls are answered from memory, which repair's first step fills after a restart.
     let since = Instant::now();
     let slots = loop {

@@ -19,13 +19,15 @@ struct Chain {
     rig: Rig,
     epochs: Vec<SetEpochRequest>,
     tip: u64,
+    /// The entrypoint has had its first start, for which it needs `cold_start`.
+    is_founded: bool,
 }
 
 impl Chain {
     fn new() -> Self {
         let mut rig = Rig::new(8);
         (rig.settings.peers, rig.settings.entrypoint) = (None, vec![rig.address(0)]);
-        Self { rig, epochs: Vec::new(), tip: EPOCH_SLOTS - 10 }
+        Self { rig, epochs: Vec::new(), tip: EPOCH_SLOTS - 10, is_founded: false }
     }
 
     fn add_epoch(&mut self, members: &[usize]) {
@@ -42,8 +44,9 @@ impl Chain {
     fn start_bare(&mut self, machine: usize, identity: usize) {
         let host = Host { signer: Some(Arc::new(key(identity))), ..Host::default() };
         let data_dir = self.rig.folder.path().join(machine.to_string());
-        let settings =
-            Settings { listen: self.rig.address(machine), data_dir, ..self.rig.settings.clone() };
+        let (listen, cold_start) = (self.rig.address(machine), machine == 0 && !self.is_founded);
+        self.is_founded |= cold_start;
+        let settings = Settings { listen, data_dir, cold_start, ..self.rig.settings.clone() };
         self.rig.nodes.insert(machine, Node::start_with(settings, host).unwrap());
     }
 
@@ -305,6 +308,29 @@ async fn without_a_list_a_starter_does_not_catch_up_from_a_replaced_primary() {
     let _silent = std::net::TcpListener::bind(chain.rig.address(2)).unwrap();
     (0..2).for_each(|node| chain.start(node, node));
     chain.rig.until_unready_for(0, crate::recall::AWAITS_TAKEOVER).await;
+}
+
+/// Bug 10320.
+#[tokio::test]
+async fn an_entrypoint_that_has_lost_its_disk_founds_no_second_cluster() {
+    let mut chain = Chain::new();
+    chain.add_epoch(&[0, 1, 2]);
+    (0..3).for_each(|node| chain.start(node, node));
+    chain.until_settled(&[0, 1, 2]).await;
+    (0..3).for_each(|node| chain.rig.stop(node));
+    (0..2).for_each(|it| {
+        std::fs::remove_dir_all(chain.rig.folder.path().join(it.to_string())).unwrap()
+    });
+    // What the two learn of each other must not pass for the members at their next start.
+    for _ in 0..2 {
+        (0..2).for_each(|node| chain.start(node, node));
+        for node in 0..2 {
+            chain.rig.until_unready_for(node, "of the cluster is silent").await;
+        }
+        (0..2).for_each(|node| chain.rig.stop(node));
+    }
+    (0..3).for_each(|node| chain.start(node, node));
+    chain.until_settled(&[0, 1, 2]).await;
 }
 
 #[tokio::test]

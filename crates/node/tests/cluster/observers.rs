@@ -806,8 +806,7 @@ async fn lookups_do_not_wait_anew_for_a_member_that_is_still_silent() {
 async fn a_lookup_says_that_nobody_has_a_block_only_once_it_has_asked_every_member() {
     let mut rig = Rig::new(42);
     rig.settings.observers = 1;
-    (0..4).for_each(|node| rig.start(node));
-    rig.until_ready().await;
+    rig.start_cold(4).await;
     let count = Arc::new(AtomicUsize::new(0));
     for member in 4..42 {
         let (mut asked, count) = (rig.play_member(member).await, count.clone());
@@ -826,8 +825,7 @@ async fn a_lookup_says_that_nobody_has_a_block_only_once_it_has_asked_every_memb
 async fn a_denial_rests_on_answers_that_came_after_its_request() {
     let mut rig = Rig::new(4);
     rig.settings.observers = 2;
-    (0..2).for_each(|node| rig.start(node));
-    rig.until_ready().await;
+    rig.start_cold(2).await;
     let (mut quick, mut slow) = (rig.play_member(2).await, rig.play_member(3).await);
     let (count, lacking) = (Arc::new(AtomicUsize::new(0)), || Answer::Chain(Vec::new()));
     let answers = count.clone();
@@ -960,8 +958,7 @@ async fn a_member_that_is_always_busy_does_not_keep_a_lookup_from_ending() {
 async fn a_recheck_waits_in_full_for_a_member_that_has_come_back() {
     let mut rig = Rig::new(4);
     rig.settings.observers = 1;
-    (0..2).for_each(|node| rig.start(node));
-    rig.until_ready().await;
+    rig.start_cold(2).await;
     let (mut slow, lacking) = (rig.play_member(2).await, || Answer::Chain(Vec::new()));
     rig.play_observer(4, 0).await;
     assert_eq!(rig.look_up(4, 0, [1; 32]).await, Answer::CatchingUp);

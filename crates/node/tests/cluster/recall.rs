@@ -131,7 +131,7 @@ async fn a_closed_port_at_a_members_old_address_does_not_show_that_it_is_down() 
 }
 
 #[tokio::test]
-async fn a_member_that_has_left_its_last_address_is_asked_at_its_listed_one() {
+async fn a_closed_port_at_the_node_that_took_over_does_not_let_the_replaced_one_speak_for_it() {
     let mut rig = Rig::new(2);
     rig.start(STARTER);
     rig.start_as(SUCCESSOR, PRIMARY, rig.settings.clone());
@@ -142,5 +142,7 @@ async fn a_member_that_has_left_its_last_address_is_asked_at_its_listed_one() {
     until("the starter has stored the takeover", is_stored).await;
     [STARTER, SUCCESSOR].into_iter().for_each(|node| rig.stop(node));
     [STARTER, PRIMARY].into_iter().for_each(|node| rig.start(node));
+    rig.until_unready_for(STARTER, AWAITS_TAKEOVER).await;
+    rig.force_takeover(PRIMARY, PRIMARY);
     rig.until_ready().await;
 }

@@ -115,6 +115,14 @@ impl Rig {
         self.nodes.insert(node, started);
     }
 
+    /// Starts the first `count` members, which may be too few to be ready by themselves, and waits until they are.
+    pub async fn start_cold(&mut self, count: usize) {
+        self.settings.cold_start = true;
+        (0..count).for_each(|node| self.start(node));
+        self.settings.cold_start = false;
+        self.until_ready().await;
+    }
+
     pub fn stop(&mut self, node: usize) {
         self.nodes.remove(&node).unwrap().stop().unwrap();
     }

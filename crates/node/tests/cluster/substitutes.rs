@@ -19,8 +19,7 @@ fn probes(rig: &Rig, node: usize) -> u64 {
 #[tokio::test]
 async fn a_block_needs_no_repair_when_most_relays_are_dead() {
     let mut rig = Rig::new(8);
-    (0..3).for_each(|node| rig.start(node));
-    rig.until_ready().await;
+    rig.start_cold(3).await;
     until("the leader has probed for a second", || probes(&rig, 1) >= 10).await;
     let block = Block::new(TIP, 1, 0);
     rig.nodes[&0].submit_fragments(block.fragments()).await.unwrap();

@@ -273,12 +273,12 @@ fn a_node_is_ready_only_while_it_has_the_leader_of_its_tip() {
     assert_eq!(node.readiness(), Ok(()));
 }
 
-/// Bug 9024.
+/// Bugs 9024 and 11001.
 #[test]
-fn a_node_without_a_tip_is_unready_once_it_has_refused_a_leaders_fragment() {
+fn a_node_is_not_ready_until_its_host_has_set_a_tip() {
     let rig = Rig::new(1);
     let node = Node::start(rig.settings.clone()).unwrap();
-    wait_for(&node, |it| it.ready);
+    wait_for(&node, |it| it.not_ready_reason.contains("has not set the tip"));
     rig.send(&node, &rig.block(TIP, 1).fragments());
     wait_for(&node, |it| it.not_ready_reason.contains("has not set the tip"));
     node.set_tip(Some(TIP));

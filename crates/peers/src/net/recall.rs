@@ -1,8 +1,8 @@
 //! A node that is catching up asks each member where it last knew it.
 //!
 //! A member's old address may have a closed port, or the node that was replaced. Neither says what the
-//! member holds. So if the last address is silent, the member counts as silent, until a node with as late
-//! a takeover answers elsewhere.
+//! member holds. So unless it answers at the last address, the member counts as silent, until a node with
+//! as late a takeover answers elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;

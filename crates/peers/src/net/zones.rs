@@ -4,8 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keelway_signature::PublicKey;
 
-use super::{Directory, PROTOCOL_VERSIONS};
+use super::Directory;
 use crate::Zone;
+
+/// The version of the peer protocol that records of 0.7.0 name.
+const OLD_VERSION: u16 = 3;
 
 impl Directory {
     /// The zone of each member that has a record.
@@ -14,10 +17,10 @@ impl Directory {
         records.iter().map(|(&member, record)| (member, record.contact.zone.clone())).collect()
     }
 
-    /// The members whose records are of the last release.
+    /// The members whose records are of release 0.7.0.
     pub fn old_members(&self) -> BTreeSet<PublicKey> {
         let records = &self.state().book.records;
-        let old = records.iter().filter(|it| it.1.contact.version < *PROTOCOL_VERSIONS.end());
+        let old = records.iter().filter(|it| it.1.contact.version <= OLD_VERSION);
         old.map(|it| *it.0).collect()
     }
 

@@ -70,9 +70,8 @@ pub trait Host: Sized + Send + Sync + 'static {
     fn socket_wait(&self) -> Option<Duration> {
         None
     }
-    /// Takes [`Repairer::fetching_from`], [`Repairer::contact_at`] and [`Repairer::lag`] after each
-    /// step. `now` is by the repairer's clock.
-    fn note_step(&self, _repairer: &Repairer, _now: Duration) {}
+    /// Takes what the repairer knows after each step. Its clock counts from the `origin`.
+    fn note_step(&self, _repairer: &Repairer, _origin: Instant) {}
     /// What its drafts start from.
     fn drafts(&self) -> Drafts;
     /// Gives a draft from [`Drafts::for_log`] to the ledger if it is whole.

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import functools
 import json
 import os
 import shutil
@@ -22,7 +23,15 @@ from rigs.blocks import Block, Key
 SHOWN_NODES = 6
 
 
+@functools.cache
+def has_cold_start(binary):
+    usage = subprocess.run([binary, "run", "--help"], capture_output=True).stdout
+    return b"--cold-start" in usage
+
+
 class Node:
+    is_cold = awaits_host = False
+
     def __init__(self, net, name, key=None, **flags):
         self.net, self.name, self.key, self.flags, self.process = (
             net,
@@ -53,6 +62,25 @@ class Node:
             )
         return flags | net.flags
 
+    def first_start_words(self, flags, binary):
+        """`--cold-start` where the manual has an operator give it: to the founder of a cluster
+        without a list, and to the nodes that `Net.start` has marked."""
+        named, is_cold, self.is_cold = flags.get("entrypoint"), self.is_cold, False
+        named = named if isinstance(named, list) else [named]
+        founds = flags.get("listen") in named and self.net.founder is None
+        if founds:
+            self.net.founder = self
+        is_lone = not any(map(flags.get, ("peers", "entrypoint", "upstream", "rpc")))
+        self.awaits_host = is_lone and flags.get("tip") == "host" and flags.get("schedule")
+        is_cold = (is_cold or founds) and not self.data.exists()
+        return ["--cold-start"] * (is_cold and has_cold_start(binary))
+
+    async def is_set_up(self):
+        """Ready, or a lone node that lacks only its host's first tip."""
+        status = await self.status()
+        lacks_tip = status.get(3) == b"the host has not set the tip yet"
+        return status.get(2) or self.awaits_host and lacks_tip
+
     async def start(self, binary=None, wait=20, **more):
         net, flags = self.net, self.flags_of_net() | self.flags | more
         words = [
@@ -62,6 +90,7 @@ class Node:
             for item in (v if isinstance(v, list) else [v])
             for w in ("--" + k.replace("_", "-"), item)
         ]
+        words += self.first_start_words(flags, binary or net.binary)
         self.process, self.started = (
             subprocess.Popen(
                 [binary or net.binary, "run", *words], stderr=(self.folder / "log").open("a")
@@ -235,6 +264,8 @@ def write_leaders(path, leaders):
 
 
 class Net:
+    founder = None
+
     def __init__(self, folder):
         self.binary, self.folder, self.flags = os.path.abspath(sys.argv[1]), folder, {}
         self.nodes, self.consumers, self.crashes, self.addresses, self.signed, self.head = (
@@ -284,9 +315,16 @@ class Net:
         write_leaders(self.folder / "schedule.json", self.leader)
 
     async def start(self, nodes):
+        """The very first nodes get `--cold-start` if they are under two thirds of their list."""
+        for n in [] if any(n.started for n in self.nodes) else nodes:
+            path = getattr(n, "peers", self.folder / "peers.txt")
+            lines = path.read_text().splitlines() if path.exists() else []
+            listed = {line.split()[0] for line in lines if line.strip()}
+            present = listed & {it.key.text for it in nodes}
+            n.is_cold = n.key.text in listed and 3 * len(present) < 2 * len(listed)
         await asyncio.gather(*(n.start() for n in nodes))
         for n in nodes:
-            assert await within(n.ready, 30), (
+            assert await within(n.is_set_up, 30), (
                 f"{n} did not become ready: {(n.folder / 'log').read_text()[-400:]}"
             )
 

@@ -13,8 +13,7 @@ const UNHEARD_AFTER: Duration = Duration::from_secs(3);
 pub const OUTSIDE_WINDOW: &str = "leaders sign ever newer slots outside its window";
 
 impl Core {
-    /// Says what is missing, if anything. Until a host's first `SetTip` the tip is slot 0, where a
-    /// new chain begins. So a node that has that slot's leader does not wait for the call.
+    /// Says what is missing, if anything.
     pub fn chain_verdict(&self) -> Result<(), String> {
         if let Some(why) = self.other_chain() {
             return Err(format!("no blocks come, and the chain may have restarted: {why}"));
@@ -28,14 +27,12 @@ impl Core {
         let is_tip_known = self.tip.lock().is_tip_known();
         if !is_tip_known && self.settings.tip != TipSource::Host {
             Err(format!("no {source} has given a tip and its leaders yet"))
-        } else if !is_tip_known && self.rpcs.newest_refused.lock().is_some() {
-            // Until a host sets the tip it is slot 0, and a leader has shown that the chain is further on.
+        } else if !is_tip_known {
             Err(NO_TIP.into())
         } else if self.schedule().leader(window.tip).is_none() {
-            Err(match (is_tip_known, self.settings.is_told_of_chain()) {
-                (false, _) => NO_TIP.into(),
-                (true, true) => format!("no {source} has given the leader of the current slot"),
-                (true, false) => "its schedule lacks the leader of the current slot".into(),
+            Err(match self.settings.is_told_of_chain() {
+                true => format!("no {source} has given the leader of the current slot"),
+                false => "its schedule lacks the leader of the current slot".into(),
             })
         } else if self.may_be_past_schedule() {
             Err("no RPC gives a tip, and by now the chain may have passed the stored schedule"

@@ -380,6 +380,8 @@ impl World {
         let Some(process) = self.network.lock().running.remove(&address(machine)) else { return };
         process.task.abort();
         process.is_alive.store(false, Relaxed);
+        // No repair runs here, so a node that has joined counts as having been ready.
+        process.greeter.directory.state().is_book_new = false;
         let records = process.greeter.directory.records_since(u64::MAX);
         let state = process.greeter.directory.state();
         let mut folder = state.membership.clone();

@@ -33,7 +33,7 @@ impl Heads {
             if self.head_of(slot) <= Some(slot) {
                 match archive.holdings(slot) {
                     Some(held) => self.note_slot(slot, Some(&held)),
-                    None => _ = self.unread.insert(slot),
+                    None => self.unread.insert(slot),
                 }
             }
         }
@@ -53,7 +53,7 @@ impl Heads {
         let mut unread = std::mem::take(&mut self.unread);
         let first_segment = Some(archive.reader().segments().start);
         if std::mem::replace(&mut self.first_segment, first_segment) != first_segment {
-            self.by_seat.values().for_each(|head| _ = unread.insert(head.0));
+            self.by_seat.values().for_each(|head| unread.insert(head.0));
         }
         for slot in unread.runs().flatten() {
             let held = archive.held_among(std::slice::from_ref(&(slot..slot + 1)))?;

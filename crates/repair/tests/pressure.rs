@@ -94,7 +94,8 @@ impl Node {
                 let seconds = indices * BYTES_PER_INDEX / 1e6 / self.megabytes_per_s;
                 self.link_free_at =
                     self.link_free_at.max(self.now) + Duration::from_secs_f64(seconds);
-                let trips = if self.called.insert(peer) { 3 } else { 1 };
+                let is_poll = matches!(call.request, Request::Holdings { .. });
+                let trips = if is_poll && self.called.insert(peer) { 3 } else { 1 };
                 let due =
                     self.link_free_at + self.round_trip * trips + (self.delay)(peer, self.now);
                 self.calls.push((due, peer, call));

@@ -24,6 +24,7 @@ Models testing the real programs found eight ways to a false "ready" or a false 
 | Let `Produce` fall back on the log's newest block | That is the old parent again, for any host that does not ask `MayLead`. It waits 4 s and refuses |
 | Always wait for the disk before a yes | That would cost each turn a commit. The node waits only if packets have waited 20 ms in its sockets since it last did |
 | Ask every member of a new chain for its list | 96 calls from each node at each start with an empty log. It asks only while a host wants to make a first block |
+| Let a starter list only its window | Its partners then had the window before they heard of older blocks. A follower logged its ancestors first, and the fill that came a second later trimmed the window out of a small log. So a starter answers repair's surveys too, which deny nothing |
 | Log an old parent after checking it | A follower of the new block fetches its ancestors anyway |
 
 ## What it costs in availability

@@ -99,10 +99,14 @@ pub fn into_list(answer: Answer, store: &(impl Store + ?Sized), is_ready: bool) 
     }
 }
 
-/// Whether a starter answers a member's request from its log. A list of old blocks would deny the others.
-pub fn starter_answers(request: &Request) -> bool {
-    request.slot().is_some()
-        || matches!(request, Request::Holdings { .. } | Request::ManyImages { .. })
+/// Whether a starter answers a member's request from its log. History would take a list of old blocks to deny
+/// the others, while repair asks again by itself.
+pub fn starter_answers(request: &Request, is_transfer: bool) -> bool {
+    match request {
+        Request::Blocks { .. } => !is_transfer,
+        Request::FarLinks { .. } | Request::TakeProof(_) => false,
+        _ => true,
+    }
 }
 
 /// What a starter makes of such an [`answer`]. What it lacks, it may be about to get.

@@ -357,7 +357,7 @@ impl Member {
         }
         let honest = if self.is_ready() {
             self.log.answer_repair(&call.request)
-        } else if starter_answers(&call.request) && self.log.heads().is_some() {
+        } else if starter_answers(&call.request, false) && self.log.heads().is_some() {
             into_list(without_denial(answer(&call.request, &self.log)), &self.log, false)
         } else {
             Answer::CatchingUp

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use keelway_node::settings::Size;
-use keelway_peers::net::{Endpoint, Receiver, Sender};
-use keelway_peers::{Answer, Call, Holding, Message, Reply, Request};
+use keelway_peers::net::{Endpoint, Protocol, Receiver, Sender};
+use keelway_peers::{Answer, Call, Holding, Message, Peer, Reply, Request};
 use keelway_signature::{Keypair, PublicKey, Signature, Signer};
 use rand::{Rng, SeedableRng};
 use tokio::net::TcpListener;
@@ -117,11 +117,13 @@ async fn a_node_that_is_catching_up_lists_and_serves_its_log_and_denies_nothing(
     assert!(
         matches!(ask(&mut connection, chain(TIP)).await, Ok(Answer::Chain(it)) if it.len() == 1)
     );
-    let blocks = Request::Blocks { slots: std::iter::once(0..TIP).collect() };
-    for request in [sets(TIP - 1), chain(TIP - 1), Request::Proofs { slot: TIP, kinds: 1 }, blocks]
-    {
+    for request in [sets(TIP - 1), chain(TIP - 1), Request::Proofs { slot: TIP, kinds: 1 }] {
         assert_eq!(ask(&mut connection, request).await.unwrap(), Answer::CatchingUp);
     }
+    let (from, Peer { identity, address, .. }) = (endpoint(1), rig.peers[0].clone());
+    let transfer = from.open(from.dial(address).await.unwrap(), identity, Protocol::Transfer).await;
+    let blocks = Request::Blocks { slots: std::iter::once(0..TIP).collect() };
+    assert_eq!(ask(&mut transfer.unwrap().split(), blocks).await.unwrap(), Answer::CatchingUp);
 }
 
 #[tokio::test]

@@ -1,10 +1,13 @@
 """The cases that every client must pass."""
 
+import os
+import shutil
+import socket
 from collections.abc import Callable
 from itertools import accumulate
 from random import Random
 
-from rig import CHAIN_VERSION, FOREIGN_SLOTS, Node, Process, Rig, own_address, wait_until
+from rig import CHAIN_VERSION, FOREIGN_SLOTS, Line, Node, Process, Rig, own_address, wait_until
 from tiny_blocks import node_with_long_chain, tiny_block
 
 from keelway import BlockRef, Follower, Keypair, messages
@@ -180,8 +183,8 @@ def asks_at_once_for_all_that_it_has_dropped(rig: Rig) -> None:
     for slot in range(2, 50):
         chain.append(node.lead(slot, chain[-1], batch(slot, 100)))
     last = node.lead(50, UNWANTED, b"last")
-    with node.relay() as (socket, requests):
-        follower = rig.drive("blocks", [socket], from_=1, memory_limit=1)
+    with node.relay() as (relay, requests):
+        follower = rig.drive("blocks", [relay], from_=1, memory_limit=1)
         expect_whole(follower, last, b"last")
         expect_whole(follower, node.lead(1, None, b"1"), b"1")
         for block in chain[1:]:
@@ -270,6 +273,9 @@ def works_over_tls_and_only_with_the_right_token(rig: Rig) -> None:
         *("--api-host-token-file=host", "--api-read-token-file=read"),
     ).start()
 
+    # Bug 12109. No client takes a proxy.
+    rig.environment |= {"https_proxy": f"http://{own_address()}", "no_grpc_proxy": "none.invalid"}
+
     def drive(do: str, token: str, **fields: object) -> Process:
         url = f"https://{address}"
         return rig.drive(do, [url], None, token_file=token, ca_file="api.pem", **fields)
@@ -294,6 +300,24 @@ def takes_no_proxy_to_loopback(rig: Rig) -> None:
     rig.node("node", f"--api-listen={address}", "--api-host-token-file=host").start()
     rig.environment |= {"grpc_proxy": f"http://{own_address()}", "no_grpc_proxy": "none.invalid"}
     rig.drive("root", [f"http://{address}"], token_file="host", slot=1).next("root")
+
+
+@case
+def keeps_its_paths_when_it_changes_its_folder(rig: Rig) -> None:
+    """Bug 12508. The long name leaves no room in a socket's address for the folders above it."""
+    for slot, name in enumerate(["node", "n" * 78], 1):
+        folder = rig.folder / "a folder between"
+        node = rig.node("short").start()
+        folder.mkdir()
+        (folder / name).symlink_to(node.data_dir)
+        key, file = "../leader/identity.json", rig.write("block", b"block")
+        leader = rig.drive(
+            "produce", [name], cwd=folder, then_cwd="/", key=key, slots=[slot], file=file
+        )
+        leader.next("produced")
+        assert (rig.key.with_suffix(".json.signed") / f"{CHAIN_VERSION}-{slot}").exists()
+        node.wipe()
+        shutil.rmtree(folder)
 
 
 @case
@@ -392,6 +416,121 @@ def a_damaged_or_forgotten_note_refuses_its_slot(rig: Rig) -> None:
     kept = {it.name for it in notes.glob(f"{CHAIN_VERSION}-*")}
     assert kept == {f"{CHAIN_VERSION}-{slot}" for slot in range(189, 701)}
     assert len(list(notes.iterdir())) == len(kept) + 601
+
+
+@case
+def heeds_the_notes_of_every_name_of_its_key(rig: Rig) -> None:
+    """Bug 12107."""
+    node, file = rig.node("node").start(), rig.write("block", b"block")
+    far, near, hard = rig.folder / "far", rig.key.with_name("near"), rig.key.with_name("hard")
+    far.symlink_to(near)
+    near.symlink_to(rig.key.name)
+    hard.hardlink_to(rig.key)
+
+    def produce(key: object, slot: int, outcome: str) -> Line:
+        leader = rig.drive("produce", [node], key=key, slots=[slot], parent=UNWANTED, file=file)
+        return leader.next(outcome)
+
+    # As a release that knew only the given name has left it.
+    near.with_suffix(".signed").mkdir()
+    rig.write(f"leader/near.signed/{CHAIN_VERSION}-1", b"00" * 16)
+    produce(far, 2, "produced")
+    produce(hard, 3, "produced")
+    node.wipe()
+    node.start()
+    for key, slot in (rig.key, 1), (far, 1), (rig.key, 2), (hard, 2), (rig.key, 3), (far, 3):
+        assert produce(key, slot, "error")["reason"] == "already_begun"
+
+    (rig.folder / "elsewhere").hardlink_to(rig.key)
+    produce(rig.key, 4, "exit")
+    piped = rig.drive("produce", [node], key="/dev/stdin", slots=[5], file=file)
+    assert piped.process.stdin
+    piped.process.stdin.write(rig.key.read_text())
+    piped.end_input()
+    piped.next("exit")
+    errors = (rig.folder / "errors").read_text()
+    assert "hard link in another folder" in errors and node.sets() == 0
+
+
+@case
+def leads_again_after_a_wrong_tip(rig: Rig) -> None:
+    """Bug 12501."""
+    node = rig.node("node").start(tip=800)
+    leader = rig.drive("turns", [node])
+    leader.next("may_lead")
+    assert leader.next("turn")["slot"] == 800
+    for tip in 20, 800, 21:
+        node.client.set_tip(tip)
+        assert tip == 800 or leader.next("turn")["slot"] == tip
+
+
+@case
+def the_notes_of_a_wrong_tip_refuse_only_their_own_slots(rig: Rig) -> None:
+    """Bug 12501."""
+    node, file = rig.node("node").start(), rig.write("block", b"block")
+    notes = rig.key.with_suffix(".json.signed")
+    notes.mkdir()
+
+    def produce(slot: int, outcome: str, language: str | None = None) -> None:
+        node.client.set_tip(slot)
+        job = rig.drive("produce", [node], language, slots=[slot], parent=UNWANTED, file=file)
+        assert job.next(outcome).get("reason", "already_begun") == "already_begun"
+
+    def add_notes(slots: range) -> None:
+        for slot in slots:
+            (notes / f"{CHAIN_VERSION}-{slot}").touch()
+
+    add_notes(range(1, 10))
+    add_notes(range(300, 430))
+    produce(430, "produced")
+    add_notes(range(431, 890))
+    produce(890, "produced")
+    node.wipe()
+    node.start()
+    for slot, language in enumerate(rig.programs.drivers, 20):
+        produce(slot, "produced", language)
+    assert not (notes / f"{CHAIN_VERSION}-301").exists()
+    for slot in 9, 301, 890:
+        produce(slot, "error")
+    # A program that prunes all notes as one group deletes the lowest, and with them the jumps.
+    for slot in range(100):
+        (notes / f"{CHAIN_VERSION}-{slot}").unlink(missing_ok=True)
+    produce(8, "error")
+
+
+@case
+def gives_up_a_call_to_a_frozen_node(rig: Rig) -> None:
+    """Bug 12506."""
+    node = rig.node("node").start()
+    node.pause()
+    assert rig.drive("root", [node], slot=1).next("error")["reason"] == "disconnected"
+
+
+@case
+def gives_up_a_block_whose_signer_hangs(rig: Rig) -> None:
+    """Bug 12506."""
+    node, file = rig.node("node").start(), rig.write("block", b"block")
+    leader = rig.drive("produce", [node], slots=[1], file=file, signer_hangs=True)
+    leader.next("signing")
+    assert leader.next("error")["reason"] == "disconnected"
+
+
+@case
+def keeps_few_connections_to_a_silent_node(rig: Rig) -> None:
+    """Bug 13103."""
+    node, silent = rig.node("node").start(), rig.folder / "silent"
+    silent.mkdir()
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(str(silent / "api.sock"))
+        listener.listen(200)
+        leader = rig.drive("turns", [node, str(silent)])
+        leader.next("may_lead")
+        files = []
+        for slot in range(10, 110):
+            node.client.set_tip(slot)
+            assert leader.next("turn")["slot"] == slot
+            files.append(len(os.listdir(f"/proc/{leader.process.pid}/fd")))
+    assert max(files) < files[0] + 20, files
 
 
 @case

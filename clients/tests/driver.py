@@ -2,14 +2,17 @@
 
 import json
 import math
+import os
 import sys
+import threading
 import time
 from pathlib import Path
 from typing import Any
 
-from keelway import Blocks, Client, Follower, KeelwayError, Leader
+from keelway import Blocks, Client, Follower, KeelwayError, Keypair, Leader
 
 job = json.loads(sys.argv[1])
+os.chdir(job.get("cwd", "."))
 
 
 def say(kind: str, **fields: object) -> None:
@@ -51,11 +54,24 @@ def turns(client: Client) -> None:
             say("produced", id=leader.produce(slot, newest, Path(job["file"]).read_bytes()).hex())
 
 
+class HungSigner:
+    def __init__(self) -> None:
+        self.public_key = Keypair.read(job["key"]).public_key
+
+    def sign(self, root: bytes) -> bytes:
+        say("signing")
+        threading.Event().wait()
+        return b""
+
+
 def produce(client: Client) -> None:
     leader = Leader.open(client, job["key"])
+    os.chdir(job.get("then_cwd", "."))
     parent: Any = job.get("parent") and (job["parent"][0], bytes.fromhex(job["parent"][1]))
     whole = Path(job["file"]).read_bytes() if "file" in job else None
     limit = {"seconds": math.inf} if job.get("waits_for_ever") else {}
+    if job.get("signer_hangs"):
+        leader, limit = Leader(client, HungSigner(), "notes"), {"seconds": 10}
     for slot in job["slots"]:
         began = time.monotonic()
         block = map(bytes.fromhex, sys.stdin) if whole is None else whole

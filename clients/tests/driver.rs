@@ -1,15 +1,18 @@
 //! Runs one job on the Rust client. rig.py describes the jobs and their output.
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use hex::FromHex;
 use keelway_client::{
-    Client, Error, FollowKind, Inventory, Leader, Piece, ProduceError, Token, stream,
+    Client, Error, FollowKind, Inventory, Keypair, Leader, Piece, ProduceError, PublicKey, Signer,
+    Token, stream,
 };
 use serde_json::json;
+use tokio::sync::Notify;
 
 #[derive(Default, serde::Deserialize)]
 #[serde(default)]
@@ -27,6 +30,9 @@ struct Job {
     slots: Vec<u64>,
     parent: Option<(u64, String)>,
     file: Option<PathBuf>,
+    cwd: Option<PathBuf>,
+    then_cwd: Option<PathBuf>,
+    signer_hangs: bool,
 }
 
 macro_rules! say {
@@ -80,8 +86,43 @@ fn read(file: &Option<PathBuf>) -> Result<Bytes> {
     Ok(file.as_ref().map(std::fs::read).transpose()?.unwrap_or_default().into())
 }
 
+/// It tells the runtime to let a minute pass, so that the test need not wait for one.
+struct HungSigner(PublicKey, Notify);
+
+impl HungSigner {
+    fn start(key: PublicKey) -> Arc<Self> {
+        let signer = Arc::new(Self(key, Notify::new()));
+        let asked = signer.clone();
+        tokio::spawn(async move {
+            asked.1.notified().await;
+            tokio::time::pause();
+            tokio::time::advance(Duration::from_secs(60)).await;
+        });
+        signer
+    }
+}
+
+impl Signer for HungSigner {
+    fn public(&self) -> PublicKey {
+        self.0
+    }
+
+    fn sign(&self, _: &[u8]) -> [u8; 64] {
+        say!("signing");
+        self.1.notify_one();
+        loop {
+            std::thread::park();
+        }
+    }
+}
+
 async fn produce(client: Client, job: Job) -> Result<()> {
-    let (leader, whole) = (Leader::open(client, job.key)?, read(&job.file)?);
+    let leader = match job.signer_hangs {
+        true => Leader::new(client, HungSigner::start(Keypair::read(job.key)?.public()), "notes"),
+        false => Leader::open(client, job.key)?,
+    };
+    job.then_cwd.map(std::env::set_current_dir).transpose()?;
+    let whole = read(&job.file)?;
     let parent = job.parent.map(|(slot, id)| <[u8; 32]>::from_hex(id).map(|id| (slot, id)));
     let mut parent = parent.transpose()?;
     for slot in job.slots {
@@ -108,6 +149,7 @@ fn batches_of_input() -> impl stream::Stream<Item = Piece> {
 }
 
 async fn run(job: Job) -> Result<()> {
+    job.cwd.as_ref().map(std::env::set_current_dir).transpose()?;
     let token = job.token_file.as_ref().map(Token::read).transpose()?;
     let nodes = job.nodes.iter().map(|node| match node.contains("://") {
         true => Client::remote(node, token.clone(), job.ca_file.as_deref()),
@@ -134,7 +176,8 @@ async fn main() -> Result<()> {
             it.name()
         }
         (_, Some(ProduceError::AlreadyBegun(_))) => "already_begun",
-        (_, Some(ProduceError::Node(Error::Disconnected(_)))) => "disconnected",
+        (Some(Error::Disconnected(_)), _)
+        | (_, Some(ProduceError::Node(Error::Disconnected(_)))) => "disconnected",
         _ => return Err(error),
     };
     say!("error", "reason": reason, "why": error.to_string());

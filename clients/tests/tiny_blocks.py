@@ -2,6 +2,7 @@
 
 import json
 import struct
+from functools import partial
 from hashlib import sha256
 
 from rig import CHAIN_VERSION, Node, Rig, wait_until
@@ -26,6 +27,10 @@ def tiny_block(key: Keypair, slot: int, parent_id: bytes) -> tuple[bytes, list[b
     return root, [signature + bodies[0] + leaves[1], signature + bodies[1] + leaves[0]]
 
 
+def has_blocks(node: Node, blocks: int) -> bool:
+    return bool(node.client.status().blocks == blocks)
+
+
 def node_with_long_chain(rig: Rig, blocks: int) -> Node:
     """It has a block in each slot from 1 on."""
     entries = [{"slot": slot, "leader": rig.identity} for slot in range(blocks + 1000)]
@@ -40,5 +45,6 @@ def node_with_long_chain(rig: Rig, blocks: int) -> Node:
         node.client.set_tip(last)
         with node.client.stub() as stub:
             stub.SubmitFragments(request)
-    wait_until("it has logged them", lambda: node.client.status().blocks == blocks)
+        # Or the window could move past them.
+        wait_until("it has logged them", partial(has_blocks, node, last))
     return node

@@ -2,6 +2,8 @@
 
 import os
 import re
+from collections.abc import Iterator
+from functools import cache
 from ipaddress import ip_address
 from pathlib import Path
 from urllib.parse import quote, urlsplit
@@ -13,6 +15,8 @@ FilePath = str | os.PathLike[str]
 LONGEST_SOCKET_PATH_BYTES = 107
 # Channels would otherwise share a failed connection, and its pause of up to two minutes.
 OWN_CONNECTION = ("grpc.use_local_subchannel_pool", 1)
+# No client takes a proxy from the environment. One would get a plain call's token.
+NO_PROXY = ("grpc.enable_http_proxy", 0)
 # A machine that loses power says nothing, so only an unanswered ping ends its calls.
 KEEP_ALIVE = [
     ("grpc.keepalive_time_ms", 5_000),
@@ -22,19 +26,35 @@ KEEP_ALIVE = [
 ]
 
 
+def ways_to(path: str) -> Iterator[bytes]:
+    """First those that outlast a change of the working directory."""
+    if not os.path.isabs(path) and os.path.isdir(here := os.getcwd()):
+        yield os.fsencode(os.path.join(here, path))
+        if os.path.isdir("/proc/self/fd"):
+            yield os.fsencode(f"/proc/self/fd/{descriptor_of(here)}/{path}")
+    yield os.fsencode(path)
+
+
+@cache
+def descriptor_of(folder: str) -> int:
+    return os.open(folder, os.O_PATH)
+
+
 class LocalAddress:
     """A data folder, or `unix:SOCKET`."""
 
     def __init__(self, node: str) -> None:
         is_socket = node.startswith("unix:")
         self.name = str(Path(node.removeprefix("unix:")) if is_socket else Path(node, "api.sock"))
-        if len(os.fsencode(self.name)) > LONGEST_SOCKET_PATH_BYTES:
+        fitting = (it for it in ways_to(self.name) if len(it) <= LONGEST_SOCKET_PATH_BYTES)
+        if (path := next(fitting, None)) is None:
             raise ValueError(f"{self.name} is too long for a socket; use a relative path")
+        self._path = path
 
     def connect(self) -> grpc.Channel:
         # By default grpcio sends the socket's path as the authority, which is no valid host name.
-        options = [OWN_CONNECTION, ("grpc.default_authority", "localhost")]
-        return grpc.insecure_channel(f"unix:{quote(os.fsencode(self.name))}", options)
+        options = [OWN_CONNECTION, NO_PROXY, ("grpc.default_authority", "localhost")]
+        return grpc.insecure_channel(f"unix:{quote(self._path)}", options)
 
 
 class RemoteAddress:
@@ -57,13 +77,13 @@ class RemoteAddress:
         if token_file:
             bearer = grpc.access_token_call_credentials(read_token(token_file))
             self._credentials = grpc.composite_channel_credentials(self._credentials, bearer)
-        # A proxy would get a plain call's token.
-        self._options = [OWN_CONNECTION, *KEEP_ALIVE, ("grpc.enable_http_proxy", int(is_tls))]
 
     def connect(self) -> grpc.Channel:
         # With the scheme, a host that is called `unix` or `dns` is still a host.
         target = f"dns:///{self._target}"
-        return grpc.secure_channel(target, self._credentials, self._options)
+        return grpc.secure_channel(
+            target, self._credentials, [OWN_CONNECTION, NO_PROXY, *KEEP_ALIVE]
+        )
 
 
 Address = LocalAddress | RemoteAddress

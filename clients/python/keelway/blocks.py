@@ -60,7 +60,7 @@ class Blocks:
     def __init__(
         self,
         client: Client,
-        from_slot: int | None,
+        from_slot: int | None = None,
         *,
         on_event: Callable[[messages.FollowEvent], None] = lambda _: None,
         memory_limit: int = 1 << 30,

@@ -28,7 +28,9 @@ class Follower:
     and vote on nothing until their `block`.
     """
 
-    def __init__(self, client: Client, from_slot: int | None, *, early: bool = False) -> None:
+    def __init__(
+        self, client: Client, from_slot: int | None = None, *, early: bool = False
+    ) -> None:
         self.inventory = Inventory(from_slot, early)
         self._nodes = list(client.nodes)
         self._failover = Failover(client)

@@ -1,10 +1,10 @@
 """Leads a key's slots: waits for its turn, and signs the sets that the node makes of its bytes."""
 
-import os
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import Future, as_completed
+from concurrent.futures import FIRST_COMPLETED, Future, as_completed, wait
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Self, TypeVar
@@ -14,6 +14,7 @@ from keelway import note
 from keelway.address import Address, FilePath
 from keelway.client import CALL_SECONDS, RETRY_SECONDS, Client
 from keelway.errors import KeelwayError
+from keelway.key_names import note_folders
 from keelway.keys import Keypair, Signer
 from keelway.upload import Draft, Upload
 
@@ -22,6 +23,8 @@ TURN_WAIT_MS = 1000
 FAILOVER_SECONDS = 2
 # grpcio takes an endless timeout for one that has passed.
 LONGEST_CALL_SECONDS = 86_400
+# A tip can go back, so the turns that were given are listed, and not just the highest.
+REMEMBERED_TURNS = 1024
 ROOT_BYTES = 32
 MOST_BLOCK_BYTES = 63_109_120
 
@@ -60,26 +63,32 @@ class Leader:
     """
 
     def __init__(self, client: Client, signer: Signer, notes: FilePath) -> None:
-        self._client, self._signer, self._notes = client, signer, Path(notes).absolute()
-        self._node, self._from_slot = client.nodes[0], 0
+        self._client, self._signer, self._notes = client, signer, [Path(notes).absolute()]
+        self._node = client.nodes[0]
+        self._turns: deque[int] = deque(maxlen=REMEMBERED_TURNS)
+        # One wait for a turn is open at each node, or a silent one would get a connection per turn.
+        self._waiting = {it: threading.Lock() for it in client.nodes}
 
     @classmethod
     def open(cls, client: Client, key_file: FilePath) -> Self:
-        """It keeps its notes in `KEY_FILE.signed`, as `keelway submit` does."""
-        return cls(client, Keypair.read(key_file), f"{os.fspath(key_file)}.signed")
+        """It keeps its notes in `KEY_FILE.signed`, by whichever name the file is opened."""
+        key, folders = Keypair.read(key_file), note_folders(Path(key_file))
+        leader = cls(client, key, folders[0])
+        leader._notes = folders
+        return leader
 
     def may_lead(self) -> messages.MayLeadReply:
         """Asks once whether the key may lead now, and if not, why."""
-        return self._ask(self._node, self._from_slot, 0)
+        return self._ask(self._node, 0, 0)
 
     def next_turn(self) -> Turn:
         """Waits, through any outage, for a slot that the key may lead now. None comes twice."""
         is_over = threading.Event()
         try:
-            self._node, reply = self._first_turn(self._client.nodes, self._from_slot, is_over)
+            self._node, reply = self._first_turn(self._client.nodes, 0, is_over)
         finally:
             is_over.set()
-        self._from_slot = reply.slot + 1
+        self._turns.append(reply.slot)
         newest = BlockRef(reply.newest.slot, reply.newest.id) if reply.newest.id else None
         return Turn(reply.slot, newest)
 
@@ -94,7 +103,7 @@ class Leader:
         """Makes the slot's block, and returns its id once it is durable.
 
         `parent` is a slot and id, or None for a chain's first block. `block` is all of its bytes,
-        or its batches, each of which leaves as it comes. If the node is away, this tries again for
+        or its batches, each of which leaves as it comes. It waits for the node and the signer for
         `seconds` in all. After any failure or crash it is safe to call again, with any bytes: the
         same block is finished, or the call fails with `already_begun`. It gives up once another of
         the client's nodes offers the key a later turn.
@@ -123,7 +132,12 @@ class Leader:
                     draft.add(batch, ends_block=False)
                 else:
                     draft.add(b"", ends_block=True)
-            return next(as_completed(waits)).result()
+            # The signer or the note's disk may hang, which gRPC's deadline does not end.
+            while not (done := wait(waits, RETRY_SECONDS, FIRST_COMPLETED).done):
+                self._client._check_open()
+                if time.monotonic() > deadline + RETRY_SECONDS:
+                    raise KeelwayError("disconnected", f"the block was not made in {seconds:g} s")
+            return (outcome if outcome in done else done.pop()).result()
         finally:
             is_over.set()
             draft.drop()
@@ -148,29 +162,40 @@ class Leader:
         """The first yes of any of them. They are asked until `is_over` is set."""
 
         def wait_on(node: Address) -> messages.MayLeadReply:
-            def ask() -> messages.MayLeadReply:
-                if is_over.is_set():
-                    raise KeelwayError("closed", "another node has answered")
-                return self._ask(node, from_slot, TURN_WAIT_MS)
+            def ask(first: int) -> messages.MayLeadReply:
+                while not is_over.is_set():
+                    if self._waiting[node].acquire(timeout=RETRY_SECONDS):
+                        try:
+                            if not is_over.is_set():
+                                return self._ask(node, first, TURN_WAIT_MS)
+                        finally:
+                            self._waiting[node].release()
+                raise KeelwayError("closed", "another node has answered")
 
-            while not (reply := self._retry(ask)).now:
-                pass
+            # Only the first call counts on the tip to have moved on, which saves calls.
+            first = max(from_slot, self._turns[-1] + 1 if self._turns else 0)
+            while not (reply := self._retry(partial(ask, first))).now:
+                first = from_slot
             return reply
 
         waits = {in_background(partial(wait_on, node)): node for node in nodes}
-        for wait in as_completed(waits):
-            if not wait.exception():
+        for asked in as_completed(waits):
+            if not asked.exception():
                 break
         # It raises only if every node has refused.
-        return waits[wait], wait.result()
+        return waits[asked], asked.result()
 
     def _ask(self, node: Address, from_slot: int, wait_ms: int) -> messages.MayLeadReply:
+        """It passes over the turns that were given."""
         request = messages.MayLeadRequest(
             leader=self._signer.public_key, from_slot=from_slot, wait_ms=wait_ms
         )
-        with self._client.stub(node) as stub:
-            reply: messages.MayLeadReply = stub.MayLead(request, CALL_SECONDS + wait_ms / 1000)
-        return reply
+        while True:
+            with self._client.stub(node) as stub:
+                reply: messages.MayLeadReply = stub.MayLead(request, CALL_SECONDS + wait_ms / 1000)
+            if not reply.HasField("slot") or reply.slot not in self._turns.copy():
+                return reply
+            request.from_slot = reply.slot + 1
 
     def _call(
         self, node: Address, begin: messages.ProduceBegin, draft: Draft, deadline: float
@@ -184,9 +209,8 @@ class Leader:
                 for reply in stub.Produce(upload.requests(begin), seconds):
                     accepted = reply.accepted
                     if accepted.attempt:
-                        note.claim(
-                            self._notes, accepted.chain_version, begin.slot, accepted.attempt
-                        )
+                        for folder in self._notes:
+                            note.claim(folder, accepted.chain_version, begin.slot, accepted.attempt)
                         may_sign = True
                     elif reply.HasField("accepted"):
                         upload.expect_no_roots()

@@ -1,7 +1,9 @@
 /** Where a node is, and how to open a channel to it. */
 
-import { readFileSync } from "node:fs";
-import { join } from "node:path";
+import { existsSync, openSync, readFileSync } from "node:fs";
+import { isIP } from "node:net";
+import { isAbsolute, join } from "node:path";
+import { checkServerIdentity } from "node:tls";
 import * as grpc from "@grpc/grpc-js";
 
 const LONGEST_SOCKET_PATH_BYTES = 107;
@@ -11,6 +13,8 @@ const OPTIONS: grpc.ChannelOptions = {
   // Retries would keep a copy of each message that is sent.
   "grpc.enable_retries": 0,
   "grpc.enable_channelz": 0,
+  // No client takes a proxy from the environment. One would get a plain call's token.
+  "grpc.enable_http_proxy": 0,
   // How much the node may send ahead of the reader. The default of 64 KiB caps the rate.
   "grpc-node.flow_control_window": 8 << 20,
   "grpc-node.max_session_memory": 64,
@@ -36,13 +40,27 @@ export function parseAddress(node: string, credentials: Credentials): Address {
   return node.includes("://") ? remote(node, credentials) : local(node);
 }
 
+const fits = (path: string) => Buffer.byteLength(path) <= LONGEST_SOCKET_PATH_BYTES;
+/** By folder. */
+const descriptors = new Map<string, number>();
+
+/** A path that outlasts a change of the working directory, if one fits in a socket's address. */
+function lastingPath(path: string): string {
+  if (isAbsolute(path) || !existsSync(process.cwd())) return path;
+  const here = process.cwd();
+  if (fits(join(here, path))) return join(here, path);
+  if (!existsSync("/proc/self/fd")) return path;
+  descriptors.set(here, descriptors.get(here) ?? openSync(here, "r"));
+  const short = `/proc/self/fd/${descriptors.get(here)}/${path}`;
+  return fits(short) ? short : path;
+}
+
 function local(node: string): Address {
   const name = node.startsWith("unix:") ? join(node.slice(5)) : join(node, "api.sock");
-  if (Buffer.byteLength(name) > LONGEST_SOCKET_PATH_BYTES) {
-    throw new Error(`${name} is too long for a socket; use a relative path`);
-  }
+  const path = lastingPath(name);
+  if (!fits(path)) throw new Error(`${name} is too long for a socket; use a relative path`);
   const plain = grpc.credentials.createInsecure();
-  const connect = () => new grpc.Client(`unix:${name}`, plain, OPTIONS);
+  const connect = () => new grpc.Client(`unix:${path}`, plain, OPTIONS);
   return { name, headers: new grpc.Metadata(), connect };
 }
 
@@ -56,14 +74,18 @@ function remote(text: string, { tokenFile, caFile }: Credentials): Address {
   if (!isTls && !/^(localhost|127(\.\d+){3}|\[::1\])$/.test(url.hostname)) {
     throw new Error("an http URL must name loopback; use https for another machine");
   }
+  const host = url.hostname.replace(/^\[|\]$/g, "");
   const credentials = isTls
-    ? grpc.credentials.createSsl(caFile ? readCertificates(caFile) : null)
+    ? grpc.credentials.createSsl(caFile ? readCertificates(caFile) : null, null, null, {
+        checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
+      })
     : grpc.credentials.createInsecure();
   const headers = new grpc.Metadata();
   if (tokenFile) headers.set("authorization", `Bearer ${readToken(tokenFile)}`);
   const target = `dns:${url.hostname}:${url.port || (isTls ? 443 : 80)}`;
-  // A proxy would get a plain call's token.
-  const options = { ...OPTIONS, ...KEEP_ALIVE, "grpc.enable_http_proxy": Number(isTls) };
+  // grpc-js always sends TLS a server name, which newer Nodes refuse if it is an address.
+  const serverName = isTls && isIP(host) ? { "grpc.ssl_target_name_override": "node.invalid" } : {};
+  const options = { ...OPTIONS, ...KEEP_ALIVE, ...serverName };
   return {
     name: url.origin,
     headers,

@@ -82,7 +82,7 @@ export class Blocks implements AsyncIterable<WholeBlock> {
   #hasAskedForDrop = false;
 
   /** `fromSlot` `undefined` means the present. */
-  constructor(client: Client, fromSlot: bigint | undefined, options: BlocksOptions = {}) {
+  constructor(client: Client, fromSlot?: bigint, options: BlocksOptions = {}) {
     this.#follower = new Follower(client, fromSlot);
     this.#onEvent = options.onEvent;
     this.#freeBytes = options.memoryLimit ?? 1 << 30;

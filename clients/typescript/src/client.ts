@@ -43,6 +43,11 @@ export class Client {
     setMaxListeners(0, this.#closing.signal);
   }
 
+  /** @internal Aborts when the client is closed. */
+  get closed(): AbortSignal {
+    return this.#closing.signal;
+  }
+
   /** What the node is doing. It answers also while it is catching up. */
   status(): Promise<NodeStatus> {
     return this.ask(Keelway.method.status, {});
@@ -84,7 +89,7 @@ export class Client {
     method: Method<In, Out>,
     { node = this.nodes[0], timeoutMs = Infinity }: CallOptions = {},
   ): Call<In, Out> {
-    const closed = this.#closing.signal;
+    const { closed } = this;
     closed.throwIfAborted();
     const idle = this.#idle.get(node) ?? [];
     this.#idle.set(node, idle);

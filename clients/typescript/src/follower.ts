@@ -37,7 +37,7 @@ export class Follower implements AsyncIterable<FollowEvent> {
    * `fromSlot` `undefined` means the present. With `early`, ranges don't wait for the node's disk,
    * so save and vote on nothing until their `block`.
    */
-  constructor(client: Client, fromSlot: bigint | undefined, { early = false } = {}) {
+  constructor(client: Client, fromSlot?: bigint, { early = false } = {}) {
     this.inventory = new Inventory(fromSlot, early);
     this.#failover = new Failover(client);
     this.#nodes = [...client.nodes];

@@ -7,6 +7,7 @@ import { CALL_MS, type Client, RETRY_MS } from "./client.js";
 import { KeelwayError } from "./errors.js";
 import { Keelway, type MayLeadReply } from "./gen/keelway_pb.js";
 import type { BlockRef } from "./inventory.js";
+import { noteFolders } from "./key-names.js";
 import { Keypair, type Signer } from "./keys.js";
 import { claim } from "./note.js";
 import { Draft, Upload } from "./upload.js";
@@ -14,6 +15,10 @@ import { Draft, Upload } from "./upload.js";
 const TURN_WAIT_MS = 1_000;
 /** After so long, a block's other nodes are asked whether one has taken over. */
 const FAILOVER_MS = 2_000;
+/** A tip can go back, so the turns that were given are listed, and not just the highest. */
+const REMEMBERED_TURNS = 1024;
+/** A longer timer would fire at once. */
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const ROOT_BYTES = 32;
 const MOST_BLOCK_BYTES = 63_109_120;
 
@@ -27,35 +32,39 @@ export interface Turn {
 export class Leader {
   readonly #client: Client;
   readonly #signer: Signer;
-  readonly #notes: string;
+  readonly #turns: bigint[] = [];
+  /** One wait for a turn is open at each node, or a silent one would get a connection per turn. */
+  readonly #waiting = new Map<Address, Promise<unknown>>();
+  #notes: string[];
   #node: Address;
-  #fromSlot = 0n;
 
   /** `notes` is the folder of what this key has signed. */
   constructor(client: Client, signer: Signer, notes: string) {
     this.#client = client;
     this.#node = client.nodes[0];
     this.#signer = signer;
-    this.#notes = resolve(notes);
+    this.#notes = [resolve(notes)];
   }
 
-  /** It keeps its notes in `KEY_FILE.signed`, as `keelway submit` does. */
+  /** It keeps its notes in `KEY_FILE.signed`, by whichever name the file is opened. */
   static open(client: Client, keyFile: string): Leader {
-    return new Leader(client, Keypair.read(keyFile), `${keyFile}.signed`);
+    const leader = new Leader(client, Keypair.read(keyFile), `${keyFile}.signed`);
+    leader.#notes = noteFolders(keyFile);
+    return leader;
   }
 
   /** Asks once whether the key may lead now, and if not, why. */
   mayLead(): Promise<MayLeadReply> {
-    return this.#ask(this.#node, this.#fromSlot, 0);
+    return this.#ask(this.#node, 0n, 0);
   }
 
   /** Waits, through any outage, for a slot that the key may lead now. None comes twice. */
   async nextTurn(): Promise<Turn> {
     const over = new AbortController();
-    const waiting = this.#firstTurn(this.#client.nodes, this.#fromSlot, over.signal);
+    const waiting = this.#firstTurn(this.#client.nodes, 0n, over.signal);
     const { node, ...turn } = await waiting.finally(() => over.abort());
     this.#node = node;
-    this.#fromSlot = turn.slot + 1n;
+    if (this.#turns.push(turn.slot) > REMEMBERED_TURNS) this.#turns.shift();
     return turn;
   }
 
@@ -63,8 +72,10 @@ export class Leader {
    * Makes the slot's block, and resolves to its id once it is durable.
    *
    * `parent` is `undefined` for a chain's first block. `block` is all of its bytes, which must not
-   * change meanwhile, or its batches, each of which leaves as it comes. If the node is away, this
-   * tries again for `timeoutMs` in all. After any failure or crash it is safe to call again, with
+   * change meanwhile, or its batches, each of which leaves as it comes. It waits for the node, the
+   * signer and the batches for `timeoutMs` in all.
+   *
+   * After any failure or crash it is safe to call again, with
    * any bytes: the same block is finished, or the call fails with `already_begun`. It gives up once
    * another of the client's nodes offers the key a later turn.
    */
@@ -99,14 +110,27 @@ export class Leader {
       })
       // Their refusals are no reason to give up the block.
       .catch(() => {});
+    // The signer, the note's disk or the batches may hang, which gRPC's deadline does not end.
+    const giveUp = () => {
+      const why = `the block was not made in ${timeoutMs / 1000} s`;
+      draft.dropped.abort(new KeelwayError("disconnected", why));
+    };
+    const timer = setTimeout(giveUp, Math.min(timeoutMs + RETRY_MS, LONGEST_TIMER_MS));
+    const { closed } = this.#client;
+    const dropped = new Promise<never>((_, reject) => {
+      const { signal } = draft.dropped;
+      signal.addEventListener("abort", () => reject(signal.reason));
+      closed.addEventListener("abort", () => reject(closed.reason), { signal });
+    });
     try {
       const sending = this.#retry(
         () => this.#call(node, slot, parentRef, draft, deadline),
         deadline,
         draft.dropped.signal,
       );
-      return (await Promise.all([sending, fill()]))[0];
+      return (await Promise.race([Promise.all([sending, fill()]), dropped]))[0];
     } finally {
+      clearTimeout(timer);
       draft.dropped.abort();
     }
   }
@@ -118,8 +142,10 @@ export class Leader {
     over: AbortSignal,
   ): Promise<Turn & { node: Address }> {
     const waitOn = async (node: Address) => {
-      const ask = () => this.#ask(node, fromSlot, TURN_WAIT_MS);
-      for (;;) {
+      // Only the first call counts on the tip to have moved on, which saves calls.
+      const afterLast = (this.#turns.at(-1) ?? -1n) + 1n;
+      for (let first = afterLast > fromSlot ? afterLast : fromSlot; ; first = fromSlot) {
+        const ask = () => this.#waitOnce(node, first, over);
         const { now, slot, newest } = await this.#retry(ask, Infinity, over);
         if (now && slot !== undefined) return { node, slot, newest };
       }
@@ -129,9 +155,27 @@ export class Leader {
     );
   }
 
-  #ask(node: Address, fromSlot: bigint, waitMs: number): Promise<MayLeadReply> {
+  #waitOnce(node: Address, fromSlot: bigint, over: AbortSignal): Promise<MayLeadReply> {
+    const reply = Promise.resolve(this.#waiting.get(node)).then(() => {
+      over.throwIfAborted();
+      return this.#ask(node, fromSlot, TURN_WAIT_MS);
+    });
+    this.#waiting.set(
+      node,
+      reply.catch(() => {}),
+    );
+    return reply;
+  }
+
+  /** It passes over the turns that were given. */
+  async #ask(node: Address, fromSlot: bigint, waitMs: number): Promise<MayLeadReply> {
     const request = { leader: this.#signer.publicKey, fromSlot, waitMs };
-    return this.#client.ask(Keelway.method.mayLead, request, { node, timeoutMs: CALL_MS + waitMs });
+    const options = { node, timeoutMs: CALL_MS + waitMs };
+    for (;;) {
+      const reply = await this.#client.ask(Keelway.method.mayLead, request, options);
+      if (reply.slot === undefined || !this.#turns.includes(reply.slot)) return reply;
+      request.fromSlot = reply.slot + 1n;
+    }
   }
 
   async #call(
@@ -153,7 +197,9 @@ export class Leader {
       for (let reply = await call.next(); reply; reply = await call.next()) {
         const { accepted, roots } = reply;
         if (accepted?.attempt.length) {
-          await claim(this.#notes, accepted.chainVersion, slot, accepted.attempt);
+          for (const folder of this.#notes) {
+            await claim(folder, accepted.chainVersion, slot, accepted.attempt);
+          }
           maySign = true;
         } else if (accepted) {
           upload.expectNoRoots();

@@ -1,12 +1,19 @@
 /** The durable note of the slots that a key has signed for. See docs/file-formats.md. */
 
-import { mkdir, open, readdir, readFile, unlink, writeFile } from "node:fs/promises";
+import { randomBytes } from "node:crypto";
+import { mkdir, open, readdir, readFile, rename, unlink, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { KeelwayError } from "./errors.js";
 
-/** A slot with this many notes above it is refused, since its own may have been deleted. */
+/** A slot with this many notes above it in its group is refused. Its own may have been deleted. */
 const MOST_HIGHER_NOTES = 256;
 const KEPT_NOTES = 512;
+/** A group may be split below so many of its highest notes. The rest still refuse what was deleted. */
+const [LEAST_AFTER_JUMP, MOST_AFTER_JUMP] = [128, 191];
+/** Of the groups that start at or below the slot. */
+const MOST_PAST_JUMPS = 4;
+
+const highestFirst = (one: bigint, other: bigint) => Number(other - one);
 
 /** Resolves once it is durable that the slot is signed under this attempt, and no other. */
 export async function claim(
@@ -26,17 +33,54 @@ export async function claim(
   await sync(path);
   await sync(folder);
 
-  const pattern = new RegExp(`^${chainVersion}-(0|[1-9][0-9]*)$`);
-  const numbers = (await readdir(folder)).flatMap((name) => pattern.exec(name)?.[1] ?? []);
-  const slots = numbers.map(BigInt).sort((one, other) => Number(other - one));
-  if (slots.filter((other) => other > slot).length >= MOST_HIGHER_NOTES) {
+  const jumpsFile = join(folder, `${chainVersion}-0`);
+  const jumps = await readJumps(jumpsFile);
+  const [past, ahead] = [jumps.filter((it) => it <= slot), jumps.filter((it) => it > slot)];
+  const [from, to] = [past[0] ?? 1n, ahead.at(-1) ?? 1n << 64n];
+  const pattern = new RegExp(`^${chainVersion}-([1-9][0-9]*)$`);
+  const noted = (await readdir(folder))
+    .flatMap((name) => pattern.exec(name)?.[1] ?? [])
+    .map(BigInt);
+  const group = noted.filter((it) => from <= it && it < to).sort(highestFirst);
+  if (group.filter((other) => other > slot).length >= MOST_HIGHER_NOTES) {
     const why = `slot ${slot} is too old for ${folder} to say whether it was begun`;
     throw new KeelwayError("already_begun", why);
   }
-  for (const old of slots.slice(KEPT_NOTES)) {
-    // A note that stays does no harm.
+  // Neither step is needed for safety.
+  const jump = findJump(group);
+  if (jump && !jumps.includes(jump)) {
+    const kept = [...ahead, jump, ...past.slice(0, MOST_PAST_JUMPS - 1)];
+    return writeJumps(jumpsFile, kept).catch(() => {});
+  }
+  for (const old of group.slice(KEPT_NOTES)) {
     await unlink(join(folder, `${chainVersion}-${old}`)).catch(() => {});
   }
+}
+
+/** The first slot after a gap that is wider than all the notes above it. */
+function findJump(group: bigint[]): bigint | undefined {
+  const highest = group[0] ?? 0n;
+  return group.slice(LEAST_AFTER_JUMP - 1, MOST_AFTER_JUMP).find((first, at) => {
+    const before = group[LEAST_AFTER_JUMP + at];
+    return before === undefined || first - before > highest - first;
+  });
+}
+
+async function readJumps(path: string): Promise<bigint[]> {
+  const text = await readFile(path, "utf8").catch((error: NodeJS.ErrnoException) => {
+    if (error.code === "ENOENT") return "";
+    throw error;
+  });
+  if (!/^jumps( [1-9][0-9]*)+\n$/.test(text)) return [];
+  return text.trim().split(" ").slice(1).map(BigInt).sort(highestFirst);
+}
+
+async function writeJumps(path: string, jumps: bigint[]): Promise<void> {
+  const fresh = join(dirname(path), `new-${randomBytes(8).toString("hex")}`);
+  await writeFile(fresh, `jumps ${jumps.join(" ")}\n`);
+  await sync(fresh);
+  await rename(fresh, path);
+  await sync(dirname(path));
 }
 
 async function isNew(creating: Promise<unknown>): Promise<boolean> {

@@ -2,9 +2,10 @@
 
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { Blocks, Client, Follower, KeelwayError, Leader } from "keelway";
+import { Blocks, Client, Follower, KeelwayError, Keypair, Leader } from "keelway";
 
 const job = JSON.parse(process.argv[2] ?? "");
+process.chdir(job.cwd ?? ".");
 const from = job.from === undefined ? undefined : BigInt(job.from);
 const hex = (bytes: Uint8Array) => Buffer.from(bytes).toString("hex");
 
@@ -65,13 +66,19 @@ const jobs: Record<string, () => Promise<void>> = {
   },
 
   async produce() {
-    const leader = Leader.open(client, job.key);
+    let leader = Leader.open(client, job.key);
+    process.chdir(job.then_cwd ?? ".");
     let parent = job.parent && {
       slot: BigInt(job.parent[0]),
       id: Buffer.from(job.parent[1], "hex"),
     };
     const whole = job.file && readFileSync(job.file);
-    const limit = job.waits_for_ever ? { timeoutMs: Infinity } : {};
+    let limit = job.waits_for_ever ? { timeoutMs: Infinity } : {};
+    if (job.signer_hangs) {
+      const sign = () => new Promise<Uint8Array>(() => say("signing"));
+      leader = new Leader(client, { publicKey: Keypair.read(job.key).publicKey, sign }, "notes");
+      limit = { timeoutMs: 10_000 };
+    }
     for (const slot of job.slots.map(BigInt)) {
       const began = performance.now();
       parent = { slot, id: await leader.produce(slot, parent, whole ?? batchesOfInput(), limit) };

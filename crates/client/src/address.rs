@@ -39,6 +39,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Stream for T {}
 pub(crate) struct Address {
     /// The socket's path, or the URL.
     pub name: PathBuf,
+    /// The socket's path, which outlasts a change of the working directory.
+    socket: PathBuf,
     remote: Option<Arc<Remote>>,
 }
 
@@ -59,7 +61,9 @@ impl std::fmt::Debug for Address {
 
 impl Address {
     pub fn local(socket: PathBuf) -> Self {
-        Self { name: socket, remote: None }
+        // A user may be unable to reach the working directory from the root.
+        let here = std::env::current_dir().ok().filter(|it| it.is_dir()).unwrap_or_default();
+        Self { socket: here.join(&socket), name: socket, remote: None }
     }
 
     pub fn remote(url: &str, token: Option<Token>, ca_file: Option<&Path>) -> io::Result<Self> {
@@ -79,7 +83,8 @@ impl Address {
             return Err(invalid("an http URL must name loopback; use https for another machine"));
         };
         let name = origin.to_string().trim_end_matches('/').into();
-        Ok(Self { name, remote: Some(Arc::new(Remote { origin, host, port, tls, token })) })
+        let remote = Some(Arc::new(Remote { origin, host, port, tls, token }));
+        Ok(Self { name, socket: PathBuf::new(), remote })
     }
 
     pub fn is_remote(&self) -> bool {
@@ -100,7 +105,7 @@ impl Address {
     pub async fn connect(&self) -> Result<Box<dyn Stream>, Error> {
         let connect = async || match &self.remote {
             Some(remote) => timeout(CONNECT_TIME, remote.connect()).await?,
-            None => Ok(Box::new(with_short_path(&self.name, connect_now)?) as Box<dyn Stream>),
+            None => Ok(Box::new(with_short_path(&self.socket, connect_now)?) as Box<dyn Stream>),
         };
         connect().await.map_err(|cause| Error::Unreachable { socket: self.name.clone(), cause })
     }

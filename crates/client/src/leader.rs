@@ -1,7 +1,8 @@
 //! Leads slots with plain bytes. The node makes the sets, and this signs their roots.
 
+use std::collections::VecDeque;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,18 +16,21 @@ use keelway_proto::{
 };
 use keelway_signature::{Keypair, PublicKey, Signer};
 use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::batches::disconnected;
-use crate::{Client, Error, signed_slots};
+use crate::{Client, Error, key_names, signed_slots};
 
 const RETRY_GAP: Duration = Duration::from_millis(50);
-/// How long one block is tried again: the length of the default window.
+/// How long one block may take: the length of the default window.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long one `MayLead` waits in the node.
 const TURN_WAIT: Duration = Duration::from_secs(1);
 /// After so long, a block's other nodes are asked whether one has taken over.
 const FAILOVER_WAIT: Duration = Duration::from_secs(2);
+/// A tip can go back, so the turns that were given are listed, and not just the highest.
+const REMEMBERED_TURNS: usize = 1024;
 /// Signatures wait behind no more than one such message.
 const LARGEST_PIECE_BYTES: usize = 256 << 10;
 /// The node holds unsigned sets in memory.
@@ -111,9 +115,10 @@ pub struct Piece {
 pub struct Leader {
     client: Client,
     signer: Arc<dyn Signer>,
-    notes: PathBuf,
-    /// One past the last turn that was given.
-    from_slot: u64,
+    /// Each must allow a slot.
+    notes: Vec<PathBuf>,
+    /// The last that were given, oldest first.
+    turns: VecDeque<u64>,
     on_retry: Arc<dyn Fn(&Error) + Send + Sync>,
 }
 
@@ -122,13 +127,18 @@ impl Leader {
     pub fn new(client: Client, signer: Arc<dyn Signer>, notes: impl Into<PathBuf>) -> Self {
         let on_retry =
             Arc::new(|error: &Error| tracing::info!(%error, "producing the block again"));
-        Self { client, signer, notes: notes.into(), from_slot: 0, on_retry }
+        let notes = notes.into();
+        let notes = vec![path::absolute(&notes).unwrap_or(notes)];
+        Self { client, signer, notes, turns: VecDeque::new(), on_retry }
     }
 
-    /// With a Solana keypair file, and the note beside it in `KEY_FILE.signed`.
+    /// With a Solana keypair file, and the note beside it in `KEY_FILE.signed`, by whichever name the file is opened.
+    ///
+    /// It fails for a pipe, and for a file with a hard link in another folder. Use [`Self::new`] for those.
     pub fn open(client: Client, key_file: impl AsRef<Path>) -> io::Result<Self> {
         let key = Keypair::read(&key_file).map_err(io::Error::other)?;
-        Ok(Self::new(client, Arc::new(key), key_file.as_ref().with_added_extension("signed")))
+        let notes = key_names::note_folders(key_file.as_ref())?;
+        Ok(Self { notes, ..Self::new(client, Arc::new(key), PathBuf::new()) })
     }
 
     /// Calls `report` with the cause whenever a block is tried again.
@@ -143,16 +153,20 @@ impl Leader {
 
     /// Asks the node once whether the key may lead now, and when it leads next.
     pub async fn may_lead(&self) -> Result<MayLeadReply, Error> {
-        self.ask(&self.client, Duration::ZERO).await
+        self.ask(&self.client, 0, Duration::ZERO).await
     }
 
     /// Waits until the key may lead, also while the node is down. It gives each slot once.
     ///
     /// With [several nodes](Client::or) it asks them all, and then produces through the one that is the member.
     pub async fn next_turn(&mut self) -> Result<Turn, Error> {
-        let waits = self.nodes().into_iter().map(|node| self.turn_at(node).boxed());
+        let waits = self.nodes().into_iter().map(|node| self.turn_at(node, 0).boxed());
         let (turn, node) = select_ok(waits).await?.0;
-        (self.client, self.from_slot) = (node, turn.slot.saturating_add(1));
+        self.client = node;
+        self.turns.push_back(turn.slot);
+        if self.turns.len() > REMEMBERED_TURNS {
+            self.turns.pop_front();
+        }
         Ok(turn)
     }
 
@@ -166,15 +180,18 @@ impl Leader {
     /// Ends once another node offers a turn after `slot`, which a wait for a lost member would cost.
     async fn taken_over(&self, slot: u64) -> Option<()> {
         sleep(FAILOVER_WAIT).await;
-        let later = Self { from_slot: slot.saturating_add(1), ..self.clone() };
-        let others = self.nodes().into_iter().skip(1).map(|node| later.turn_at(node).boxed());
+        let later = slot.saturating_add(1);
+        let others = self.nodes().into_iter().skip(1).map(|node| self.turn_at(node, later).boxed());
         let others = Some(Vec::from_iter(others)).filter(|it| !it.is_empty())?;
         select_ok(others).await.ok().map(drop)
     }
 
-    async fn turn_at(&self, node: Client) -> Result<(Turn, Client), Error> {
+    async fn turn_at(&self, node: Client, from_slot: u64) -> Result<(Turn, Client), Error> {
+        // Only the first call counts on the tip to have moved on, which saves calls.
+        let mut after_last = self.turns.back().map(|last| last.saturating_add(1));
         loop {
-            match timeout(3 * TURN_WAIT, self.ask(&node, TURN_WAIT)).await {
+            let first = from_slot.max(after_last.take().unwrap_or(0));
+            match timeout(3 * TURN_WAIT, self.ask(&node, first, TURN_WAIT)).await {
                 Ok(Ok(MayLeadReply { now: true, slot: Some(slot), newest, .. })) => {
                     let newest = newest.map(|it| block_id(&it.id).map(|id| (it.slot, id)));
                     return Ok((Turn { slot, newest: newest.transpose()? }, node));
@@ -186,15 +203,27 @@ impl Leader {
         }
     }
 
-    async fn ask(&self, node: &Client, wait: Duration) -> Result<MayLeadReply, Error> {
-        let (leader, from_slot) = (self.public().0.to_vec().into(), self.from_slot);
-        let request = MayLeadRequest { leader, from_slot, wait_ms: wait.as_millis() as u32 };
-        Ok(node.connect().await?.may_lead(request).await?.into_inner())
+    /// It passes over the turns that were given.
+    async fn ask(
+        &self,
+        node: &Client,
+        mut from_slot: u64,
+        wait: Duration,
+    ) -> Result<MayLeadReply, Error> {
+        loop {
+            let (leader, wait_ms) = (self.public().0.to_vec().into(), wait.as_millis() as u32);
+            let request = MayLeadRequest { leader, from_slot, wait_ms };
+            let reply = node.call(wait, async |mut it| it.may_lead(request).await).await?;
+            match reply.slot.filter(|it| self.turns.contains(it)).and_then(|it| it.checked_add(1)) {
+                Some(next) => from_slot = next,
+                None => return Ok(reply),
+            }
+        }
     }
 
     /// Makes `block` the block of `slot`, and returns its id once it is durable at the node.
     ///
-    /// It tries again for a minute while the node is away or busy. After a crash, make the same call: it finishes
+    /// It takes at most a minute, and meanwhile tries again while the node is away or busy. After a crash, make the same call: it finishes
     /// the same block, or fails with [`ProduceError::AlreadyBegun`]. With [several nodes](Client::or), it gives up
     /// once another offers the key a later turn.
     pub async fn produce(
@@ -226,14 +255,12 @@ impl Leader {
             ProduceBegin { slot, leader: self.public().0.to_vec().into(), parent, on_newest };
         let end = stream::iter([ProduceRequest { end: true, ..Default::default() }]);
         let mut coming = pin!(pieces.flat_map(|it| stream::iter(messages(it))).chain(end).fuse());
-        let (mut so_far, mut first_failure) = (Vec::new(), None);
+        let (mut so_far, deadline) = (Vec::new(), Instant::now() + PATIENCE);
         let tries = async {
             loop {
                 match self.call(begin.clone(), &mut so_far, &mut coming).await {
                     Err(ProduceError::Node(error))
-                        if error.is_temporary()
-                            && first_failure.get_or_insert_with(Instant::now).elapsed()
-                                < PATIENCE =>
+                        if error.is_temporary() && Instant::now() + 2 * RETRY_GAP < deadline =>
                     {
                         (self.on_retry)(&error);
                         sleep(RETRY_GAP).await;
@@ -243,7 +270,9 @@ impl Leader {
             }
         };
         tokio::select! {
-            outcome = tries => outcome,
+            outcome = timeout(PATIENCE, tries) => outcome.unwrap_or_else(|_| {
+                Err(Error::Disconnected(format!("the block was not made in {PATIENCE:?}")).into())
+            }),
             Some(()) = self.taken_over(slot) => {
                 Err(disconnected("another node has become the member; go on to the next turn").into())
             }
@@ -279,12 +308,12 @@ impl Leader {
                     } else if !id.is_empty() {
                         return Ok(block_id(&id)?);
                     }
-                    for root in to_sign {
+                    if !to_sign.is_empty() {
                         if will_sign != Some(true) {
                             return Err(disconnected("a root came without an attempt").into());
                         }
-                        signatures.push(self.signer.sign(&block_id(&root)?).to_vec().into());
-                        roots += 1;
+                        roots += to_sign.len();
+                        signatures.extend(self.sign(&to_sign).await?);
                     }
                 }
                 Ok(room) = requests.reserve(), if has_request => room.send(if signatures.is_empty() {
@@ -299,22 +328,36 @@ impl Leader {
         }
     }
 
+    /// On another thread, since a signer that hangs must not hold the call past its time.
+    async fn sign(&self, roots: &[Bytes]) -> Result<Vec<Bytes>, Refusal> {
+        let roots = roots.iter().map(|it| block_id(it)).collect::<Result<Vec<_>, _>>()?;
+        let signer = self.signer.clone();
+        let sign = move || roots.iter().map(|it| signer.sign(it).to_vec().into()).collect();
+        match spawn_blocking(sign).await {
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            signed => signed.map_err(|_| Refusal::Stopping),
+        }
+    }
+
     /// Returns whether there are roots to sign.
     async fn claim(&self, slot: u64, accepted: ProduceAccepted) -> Result<bool, ProduceError> {
-        let (ProduceAccepted { chain_version, attempt }, folder) = (accepted, self.notes.clone());
+        let ProduceAccepted { chain_version, attempt } = accepted;
         if attempt.is_empty() {
             return Ok(false);
         }
-        let claim = move || signed_slots::claim(&folder, chain_version, slot, &attempt);
-        match tokio::task::spawn_blocking(claim).await.unwrap_or_else(|it| Err(it.into())) {
-            Ok(true) => Ok(true),
-            Ok(false) => Err(ProduceError::AlreadyBegun(format!(
-                "by the note in {}, slot {slot} may have been begun with roots that this node does \
-                 not know, as after a wipe or a failover; leave the slot",
-                self.notes.display()
-            ))),
-            Err(cause) => Err(ProduceError::Note { folder: self.notes.clone(), cause }),
+        for folder in &self.notes {
+            let (own, attempt) = (folder.clone(), attempt.clone());
+            let claim = move || signed_slots::claim(&own, chain_version, slot, &attempt);
+            let claimed = spawn_blocking(claim).await.unwrap_or_else(|it| Err(it.into()));
+            if !claimed.map_err(|cause| ProduceError::Note { folder: folder.clone(), cause })? {
+                return Err(ProduceError::AlreadyBegun(format!(
+                    "by the note in {}, slot {slot} may have been begun with roots that this node does \
+                     not know, as after a wipe or a failover; leave the slot",
+                    folder.display()
+                )));
+            }
         }
+        Ok(true)
     }
 }
 

@@ -1,15 +1,24 @@
 //! The host's durable note of the slots that it has begun to sign. docs/file-formats.md has the format, which the
 //! clients in other languages share.
+//!
+//! The notes form groups, split where the slots have jumped. Each group is pruned by itself, so the notes of a
+//! clock that was ahead don't make the present look old.
 
 use std::fs::{self, DirBuilder, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Write};
+use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{self, Path};
 
-/// A slot below so many noted ones counts as begun, since its note may have been deleted.
+/// A slot below so many noted ones of its group counts as begun, since its note may have been deleted.
 const MOST_HIGHER: usize = 256;
 /// Twice that, so that a listing which races with another process's deletions still finds enough.
 const KEPT: usize = 2 * MOST_HIGHER;
+/// A group may be split below so many of its highest notes. The rest still refuse what was deleted.
+const NOTES_AFTER_JUMP: Range<usize> = 128..192;
+/// Of the groups that start at or below the slot.
+const MOST_PAST_JUMPS: usize = 4;
 
 /// Whether the roots of this attempt may be signed. If so, no other attempt at the slot ever may.
 pub(crate) fn claim(
@@ -34,17 +43,59 @@ pub(crate) fn claim(
     File::open(path_of(slot))?.sync_all()?;
     File::open(&folder)?.sync_all()?;
 
-    let mut noted = Vec::<u64>::new();
+    let jumps = read_jumps(&path_of(0))?;
+    let (past, ahead) = jumps.split_at(jumps.partition_point(|&it| it <= slot));
+    let slots = *past.last().unwrap_or(&1)..=ahead.first().map_or(u64::MAX, |next| next - 1);
+    let mut group = Vec::new();
     for entry in folder.read_dir()? {
         let name = entry?.file_name();
-        noted.extend(name.to_str().and_then(|it| it.strip_prefix(&prefix)?.parse::<u64>().ok()));
+        let noted = name.to_str().and_then(|it| it.strip_prefix(&prefix)?.parse::<u64>().ok());
+        group.extend(noted.filter(|it| slots.contains(it)));
     }
-    noted.sort_unstable_by(|one, other| other.cmp(one));
-    for &old in noted.iter().skip(KEPT) {
-        // A note that stays does no harm.
-        _ = fs::remove_file(path_of(old));
+    group.sort_unstable_by(|one, other| other.cmp(one));
+    if group.get(MOST_HIGHER - 1).is_some_and(|&it| it > slot) {
+        return Ok(false);
     }
-    Ok(noted.get(MOST_HIGHER - 1).is_none_or(|&it| it <= slot))
+    // Neither step is needed for safety.
+    match find_jump(&group).filter(|it| !jumps.contains(it)) {
+        Some(jump) => {
+            let past = &past[past.len().saturating_sub(MOST_PAST_JUMPS - 1)..];
+            _ = write_jumps(&folder, &path_of(0), &[past, &[jump], ahead].concat());
+        }
+        None => group.iter().skip(KEPT).for_each(|&old| _ = fs::remove_file(path_of(old))),
+    }
+    Ok(true)
+}
+
+/// The first slot after a gap that is wider than all the notes above it.
+fn find_jump(group: &[u64]) -> Option<u64> {
+    NOTES_AFTER_JUMP.into_iter().find_map(|above| {
+        let first = *group.get(above - 1)?;
+        group.get(above).is_none_or(|before| first - before > group[0] - first).then_some(first)
+    })
+}
+
+/// They take the place of slot 0's note. So a program that prunes all notes as one group deletes them too.
+fn read_jumps(path: &Path) -> io::Result<Vec<u64>> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        bytes => bytes?,
+    };
+    let list =
+        str::from_utf8(&bytes).ok().and_then(|it| it.strip_prefix("jumps ")?.strip_suffix('\n'));
+    let jumps = list.and_then(|it| it.split(' ').map(|it| it.parse().ok()).collect());
+    let mut jumps: Vec<u64> = jumps.unwrap_or_default();
+    jumps.sort_unstable();
+    Ok(jumps)
+}
+
+fn write_jumps(folder: &Path, path: &Path, jumps: &[u64]) -> io::Result<()> {
+    let new = folder.join(format!("new-{:016x}", RandomState::new().hash_one(())));
+    let list: String = jumps.iter().map(|it| format!(" {it}")).collect();
+    fs::write(&new, format!("jumps{list}\n"))?;
+    File::open(&new)?.sync_all()?;
+    fs::rename(new, path)?;
+    File::open(folder)?.sync_all()
 }
 
 #[cfg(test)]

@@ -7,8 +7,10 @@ use keelway_fragment::{BlockPlan, Root};
 use keelway_proto::Refusal;
 use parking_lot::Mutex;
 
-/// So many of the highest begun slots are listed. Any slot below them counts as begun.
+/// So many of the highest begun slots are listed.
 const MOST_LISTED: usize = 256;
+/// The lower ones are kept in so many runs, in which every slot counts as begun.
+const MOST_RUNS: usize = 32;
 /// The roots of so many unfinished slots are kept, at up to 64 KiB each.
 const MOST_ATTEMPTS: usize = 64;
 
@@ -36,7 +38,40 @@ impl Attempt {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct BegunSlots {
     pub all_below: u64,
+    /// The first and last slot of each, in order.
+    pub runs: Vec<(u64, u64)>,
     pub listed: BTreeSet<u64>,
+}
+
+impl BegunSlots {
+    fn contains(&self, slot: u64) -> bool {
+        slot < self.all_below
+            || self.listed.contains(&slot)
+            || self.runs.iter().any(|&(first, last)| (first..=last).contains(&slot))
+    }
+
+    /// To make room, it fills the gap that is narrowest for its distance from `slot`. So the gap that a
+    /// wrong tip has jumped over stays free, and so do the slots beside the present one.
+    fn insert(&mut self, slot: u64) {
+        self.listed.insert(slot);
+        if self.listed.len() <= MOST_LISTED {
+            return;
+        }
+        let lowest = self.listed.pop_first().expect("it is not empty");
+        if !self.contains(lowest) {
+            self.runs.insert(self.runs.partition_point(|run| run.0 < lowest), (lowest, lowest));
+        }
+        let worth = |&at: &usize| {
+            let (below, above) = (self.runs[at - 1].1, self.runs[at].0);
+            let distance = slot.saturating_sub(above).max(below.saturating_sub(slot));
+            (u128::from(above - below - 1) << 64) / (u128::from(distance) + 1)
+        };
+        if self.runs.len() > MOST_RUNS
+            && let Some(at) = (1..self.runs.len()).min_by_key(worth)
+        {
+            self.runs[at - 1].1 = self.runs.remove(at).1;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -51,7 +86,7 @@ impl Begun {
     }
 
     pub fn contains(&self, slot: u64) -> bool {
-        slot < self.slots.all_below || self.slots.listed.contains(&slot)
+        self.slots.contains(slot)
     }
 
     pub fn attempt(&self, slot: u64) -> Option<Arc<Attempt>> {
@@ -69,11 +104,7 @@ impl Begun {
                  it offered, as after a restart; leave the slot"
             )));
         }
-        let BegunSlots { all_below, listed } = &mut self.slots;
-        listed.insert(slot);
-        if listed.len() > MOST_LISTED {
-            *all_below = listed.pop_first().map_or(0, |lowest| lowest + 1).max(*all_below);
-        }
+        self.slots.insert(slot);
         if self.attempts.len() == MOST_ATTEMPTS {
             self.attempts.pop_first();
         }
@@ -94,6 +125,23 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+
+    /// Bug 12501.
+    #[test]
+    fn slots_that_were_begun_under_a_wrong_tip_leave_the_present_ones_free() {
+        for (before, jump) in [(0, 1 << 40), (1000, 9000), (1000, 1 << 40)] {
+            let (mut slots, mut begun) = (BegunSlots::default(), Vec::new());
+            // Every second pair of turns is out of order.
+            let turns =
+                |first: u64, count| (0..count).map(move |it: u64| first + 4 * (it ^ (it >> 1 & 1)));
+            for slot in turns(1, before).chain(turns(jump, 2000)).chain(turns(5000, 900)) {
+                assert!(!slots.contains(slot), "{slot}");
+                slots.insert(slot);
+                begun.push(slot);
+            }
+            assert!(begun.iter().all(|&it| slots.contains(it)) && slots.runs.len() == MOST_RUNS);
+        }
+    }
 
     #[test]
     fn no_slot_gets_two_attempts_however_many_are_begun_and_in_whatever_order() {

@@ -1,7 +1,7 @@
 //! The file in which a node notes the slots that it has begun.
 //!
 //! It has one line of numbers, and then that line's checksum: the chain version, the slot below which all count as
-//! begun, and the begun slots above that.
+//! begun, the runs `FIRST-LAST` in which all do, and the other begun slots.
 
 use std::io;
 use std::sync::Arc;
@@ -100,9 +100,10 @@ fn write(folder: &dyn Disk, text: &str) -> io::Result<()> {
     state_file::replace(folder, NOTE_FILE, text.into())
 }
 
-fn to_text(chain_version: u16, BegunSlots { all_below, listed }: &BegunSlots) -> String {
+fn to_text(chain_version: u16, BegunSlots { all_below, runs, listed }: &BegunSlots) -> String {
+    let runs: String = runs.iter().map(|(first, last)| format!(" {first}-{last}")).collect();
     let listed: String = listed.iter().map(|slot| format!(" {slot}")).collect();
-    let line = format!("{chain_version} {all_below}{listed}");
+    let line = format!("{chain_version} {all_below}{runs}{listed}");
     let text = format!("{line}\n{}\n", crc32fast::hash(line.as_bytes()));
     format!("{text:\n<0$}", text.len().next_multiple_of(BLOCK_BYTES))
 }
@@ -111,12 +112,15 @@ fn from_text(chain_version: u16, text: &str) -> Option<BegunSlots> {
     let mut lines = text.lines();
     let line = lines.next()?;
     (lines.next()?.parse() == Ok(crc32fast::hash(line.as_bytes()))).then_some(())?;
-    let mut numbers = line.split(' ').map(|word| word.parse().ok());
+    let (runs, numbers): (Vec<_>, Vec<_>) = line.split(' ').partition(|word| word.contains('-'));
+    let mut numbers = numbers.into_iter().map(|word| word.parse().ok());
     if numbers.next()?? != u64::from(chain_version) {
         // Each root covers its chain version, so another chain may use the slots again.
         return Some(BegunSlots::default());
     }
-    Some(BegunSlots { all_below: numbers.next()??, listed: numbers.collect::<Option<_>>()? })
+    let run = |(first, last): (&str, &str)| first.parse().ok().zip(last.parse().ok());
+    let runs = runs.into_iter().map(|word| run(word.split_once('-')?)).collect::<Option<_>>()?;
+    Some(BegunSlots { all_below: numbers.next()??, runs, listed: numbers.collect::<Option<_>>()? })
 }
 
 #[cfg(test)]
@@ -127,8 +131,10 @@ mod tests {
 
     #[test]
     fn a_loss_of_power_at_any_step_leaves_the_old_note_or_the_new() {
-        let old = BegunSlots { all_below: 3, listed: [5].into() };
-        let longest = BegunSlots { all_below: 9, listed: (u64::MAX - 255..=u64::MAX).collect() };
+        let old = BegunSlots { all_below: 3, runs: Vec::new(), listed: [5].into() };
+        let (runs, listed) =
+            (vec![(u64::MAX, u64::MAX); 32], (u64::MAX - 255..=u64::MAX).collect());
+        let longest = BegunSlots { all_below: 9, runs, listed };
         for (seed, steps) in (0..20).flat_map(|seed| (0..8).map(move |steps| (seed, steps))) {
             let disk = SimDisk::new(seed);
             write(&disk, &to_text(7, &old)).unwrap();
@@ -143,7 +149,8 @@ mod tests {
 
     #[test]
     fn damage_is_told_from_a_missing_file_and_from_another_chain() {
-        let (disk, slots) = (SimDisk::new(0), BegunSlots { all_below: 3, listed: [5].into() });
+        let (disk, slots) =
+            (SimDisk::new(0), BegunSlots { all_below: 3, runs: Vec::new(), listed: [5].into() });
         assert_eq!(read(&disk, 7).unwrap(), Some(BegunSlots::default()));
         write(&disk, &to_text(7, &slots)).unwrap();
         assert_eq!(read(&disk, 8).unwrap(), Some(BegunSlots::default()));

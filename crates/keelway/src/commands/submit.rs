@@ -60,7 +60,10 @@ async fn submit(args: Args) -> anyhow::Result<ExitCode> {
     let node = args.node.client()?;
     let leader = match args.signed_slots {
         Some(notes) => Leader::new(node.clone(), Arc::new(Keypair::read(&args.identity)?), notes),
-        None => Leader::open(node.clone(), &args.identity)?,
+        None => Leader::open(node.clone(), &args.identity).map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidInput => anyhow::anyhow!("{error} with --signed-slots"),
+            _ => error.into(),
+        })?,
     };
     let (waiting, retrying) = (Waiting::default(), Waiting::default());
     let mut leader = leader.on_retry(move |error| retrying.say(error.to_string()));

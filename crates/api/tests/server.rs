@@ -43,6 +43,8 @@ impl Default for Freeze {
 #[derive(Default)]
 struct FakeHost {
     submitted: Mutex<Vec<Bytes>>,
+    /// `produce` waits for it.
+    disk: tokio::sync::Mutex<()>,
     /// `set_tip` meets the test here twice if it is given [`FREEZING_SLOT`].
     freeze: Freeze,
     is_cut_off: Mutex<bool>,
@@ -101,13 +103,24 @@ impl Backend for FakeHost {
         Err(Refusal::Stopping)
     }
 
+    /// It holds what the largest block needs. It answers with the count of bytes, in place of an id.
     async fn produce(
         &self,
-        _: futures_util::stream::BoxStream<'static, Result<proto::ProduceRequest, Refusal>>,
-        _: impl Fn(proto::ProduceReply) + Send + Sync,
-        _: impl FnMut(usize) -> Result<(), Refusal> + Send,
+        mut requests: futures_util::stream::BoxStream<
+            'static,
+            Result<proto::ProduceRequest, Refusal>,
+        >,
+        reply: impl Fn(proto::ProduceReply) + Send + Sync,
+        mut hold: impl FnMut(usize) -> Result<(), Refusal> + Send,
     ) -> Result<(), Refusal> {
-        Err(Refusal::Stopping)
+        hold(7 << 20)?;
+        drop(self.disk.lock().await);
+        let mut bytes = 0;
+        while let Some(request) = futures_util::StreamExt::next(&mut requests).await {
+            bytes += request?.data.len();
+        }
+        reply(proto::ProduceReply { id: bytes.to_string().into(), ..Default::default() });
+        Ok(())
     }
 
     async fn submit_fragments(&self, fragments: Vec<Bytes>) -> Result<(), Refusal> {
@@ -874,4 +887,29 @@ async fn a_consumers_lag_and_latency_count_only_what_has_been_written_to_it() {
     client.status().await.unwrap();
     let consumer = running.feed.consumers(next_seq).remove(0);
     assert_eq!((written(), consumer.lag_events, consumer.lag_ms), (128, 0, 0));
+}
+
+/// Bug 10443.
+#[tokio::test]
+async fn tiny_messages_may_come_in_a_burst_and_while_their_call_waits_for_the_disk() {
+    const MESSAGES: usize = 50_000;
+    let (_folder, socket, client) = socket();
+    let running = Running::ready(&socket, &TestNode::new(ROOMY_BYTES));
+    for bytes in [1, 50] {
+        let (requests, mut unsent) = mpsc::channel(1);
+        let mut stub = proto::keelway_client::KeelwayClient::new(client.channel().await.unwrap());
+        let disk = running.host.disk.lock().await;
+        let stream = futures_util::stream::poll_fn(move |cx| unsent.poll_recv(cx));
+        let mut replies = stub.produce(stream).await.unwrap().into_inner();
+        let sending = async move {
+            for _ in 0..MESSAGES {
+                let data = vec![7; bytes].into();
+                requests.send(proto::ProduceRequest { data, ..Default::default() }).await.unwrap();
+            }
+            drop((disk, requests));
+            replies.message().await.unwrap().unwrap().id
+        };
+        let answer = tokio::time::timeout(PATIENCE, sending).await.unwrap();
+        assert_eq!(answer, (MESSAGES * bytes).to_string());
+    }
 }

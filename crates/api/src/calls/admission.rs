@@ -45,6 +45,8 @@ pub(crate) struct ListedBytes {
 pub(crate) struct Admission {
     routes: Routes,
     method_bytes: Arc<Quota>,
+    /// For the messages and unsigned sets of `Produce` calls.
+    block_bytes: Arc<Quota>,
     calls: Arc<Quota>,
     request_bytes: Arc<Quota>,
     fetches: Arc<Fetches>,
@@ -66,6 +68,7 @@ impl Admission {
                 BULK_BYTE,
             ),
             method_bytes: memory.of_things("bytes for streams", usize::MAX, BULK_BYTE),
+            block_bytes: for_requests.of_things("bytes for blocks", usize::MAX, BULK_BYTE),
             fetches: Fetches::new(),
         }
     }
@@ -98,6 +101,7 @@ impl Admission {
         let is_keelway = service.get(1..) == Some(keelway_server::SERVICE_NAME);
         let (body, more_bytes) = if is_keelway && method == "Produce" {
             head.extensions.insert(Unread::new(body));
+            head.extensions.insert(self.block_bytes.clone());
             (Body::empty(), method_bytes(method, &[]))
         } else if is_keelway {
             let mut whole = read_whole(body, largest_request(method), &mut bytes).await?;

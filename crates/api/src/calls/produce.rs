@@ -41,7 +41,7 @@ pub(crate) fn serve(
 ) -> Result<BoxStream<'static, Result<ProduceReply, Refusal>>, Refusal> {
     let body = body.lock().take().expect("a call is served once");
     let (for_message, mut for_sets) = (memory.take(client, 0)?, memory.take(client, 0)?);
-    let (reader, stop_copying) = body.copy_ahead(PRODUCE_BUFFER_BYTES);
+    let (reader, stop_copying) = body.copy_ahead(PRODUCE_BUFFER_BYTES, memory.take(client, 0)?);
     let requests = stream::try_unfold((reader, for_message), async |(mut reader, mut permit)| {
         Ok(read_request(&mut reader, &mut permit).await?.map(|request| (request, (reader, permit))))
     });

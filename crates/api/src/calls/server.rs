@@ -192,12 +192,12 @@ async fn serve_connections(
         let client = Client::of(&stream);
         let beside = last.take().filter(|(of, socket, _)| *of == client && socket.is_open());
         let runtime = beside.map_or_else(|| threads.least_busy(), |it| threads.after(&it.2));
-        let Ok(stream) = Connection::new(stream, &runtime) else { continue };
+        let tasks = Tasks::new(number, runtime.clone());
+        let Ok(stream) = Connection::new(stream, tasks.clone()) else { continue };
         let socket = stream.unread();
         last = Some((client.clone(), socket.clone(), Arc::downgrade(&runtime)));
         let seat = seats.ask(client);
         let (admission, seats, own_seat) = (admission.clone(), seats.clone(), seat.clone());
-        let tasks = Tasks::new(number, runtime);
         let admit = move |request: Request<RequestBody>| {
             let client = seats.client_of_call(&own_seat, request.headers())?;
             let caller = Caller::new(client, request.headers(), socket.clone());

@@ -43,6 +43,8 @@ pub(crate) const ENTRIES_PIECE_BYTES: usize = 256 << 10;
 pub(crate) const PRODUCE_BUFFER_BYTES: usize = 256 << 10;
 /// That, a block's roots, and the few sets whose fragments are being made. Messages and unsigned sets are extra.
 const PRODUCE_BYTES: usize = 1 << 20;
+/// What a `Produce` call holds at most, if its host stays within 4 MiB of its signatures.
+pub(crate) const LARGEST_BLOCK_BYTES: usize = 8 << 20;
 const HISTORY_BYTES: usize = 5 << 20;
 const LISTED_FRAGMENT_BYTES: usize = 128;
 const VALIDATOR_BYTES: usize = 128;
@@ -57,11 +59,12 @@ pub(crate) fn quota(bytes: usize) -> Arc<Quota> {
     Quota::new(COUNTED, bytes)
 }
 
-/// A [`quota`], and the same memory without a limit for one address. A leader's three largest requests take
-/// more than its share, and can't leak, since each has a deadline.
+/// A [`quota`], and the same memory without a limit for one address. A leader's requests and unsigned sets take
+/// more than its share, and can't leak, since each has a deadline. Only those may take the last [`LARGEST_BLOCK_BYTES`].
 pub(crate) fn quotas_of_host(bytes: usize) -> (Arc<Quota>, Arc<Quota>) {
-    let whole = Quota::without_shares(COUNTED, bytes);
-    (whole.of_things(COUNTED, bytes, Weight { bytes: 1, leaves_bytes: 0 }), whole)
+    let (whole, byte) =
+        (Quota::without_shares(COUNTED, bytes), Weight { bytes: 1, leaves_bytes: 0 });
+    (whole.of_things(COUNTED, bytes - LARGEST_BLOCK_BYTES, byte), whole)
 }
 
 /// How many calls may be open at once. Fewer make each connection cheaper.

@@ -69,8 +69,7 @@ pub const FILES_PER_PORT: usize = MOST_WAITING + 2 * MOST_CONNECTIONS + 8;
 const fn memory_bytes(role: Role) -> usize {
     match role {
         Role::Reader | Role::Entries => 32 << 20,
-        // One address may hold 21 MiB: the longest list, an ancestor's search and the largest block at once.
-        Role::Host => 28 << 20,
+        Role::Host => (16 << 20) + memory::LARGEST_BLOCK_BYTES,
     }
 }
 

@@ -12,13 +12,12 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, unix::AsyncFd};
-use tokio::runtime::Handle;
 
-use crate::transport::frame_ends::FrameEnds;
-use crate::transport::tasks::{end_turn_to_read, keep_turn_to_read, take_turn_to_read};
+use crate::transport::frame_ends::{FrameEnds, SMALL_FRAME_BYTES};
+use crate::transport::tasks::{Tasks, end_turn_to_read, keep_turn_to_read, take_turn_to_read};
 
 /// What a connection can make the node read before any call has looked at it.
 pub(crate) const RECEIVE_WINDOW_BYTES: u32 = 128 << 10;
@@ -27,6 +26,9 @@ pub(crate) const RECEIVE_WINDOW_BYTES: u32 = 128 << 10;
 pub(crate) const LARGEST_READ_BYTES: usize = 8 << 10;
 /// A turn's last read goes past this, and a request that is handed to another task waits for two turns.
 const PACED_TURN_BYTES: usize = RECEIVE_WINDOW_BYTES as usize / 4;
+/// With this window, `h2` closes a connection that has about 256 small frames unread. So after this many, the calls
+/// get a turn to take theirs.
+const SMALL_FRAMES_PER_TURN: usize = 32;
 /// Lets a batch go out in one write. The kernel may grant less.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 /// Two or three batches, which is enough to keep a consumer busy.
@@ -76,14 +78,49 @@ pub(crate) struct Connection {
     socket: Option<AsyncFd<Arc<UnixStream>>>,
     wants_room: bool,
     frames: FrameEnds,
+    /// The rest of a read that had too many small frames for one turn.
+    put_off: Bytes,
+    /// Since the count of small frames began.
+    counted_bytes: usize,
+    tasks: Tasks,
 }
 
 impl Connection {
-    pub fn new(socket: tokio::net::UnixStream, runtime: &Handle) -> io::Result<Self> {
+    pub fn new(socket: tokio::net::UnixStream, tasks: Tasks) -> io::Result<Self> {
         SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_BYTES)?;
-        let _runtime = runtime.enter();
-        let socket = register(socket.into_std()?.into(), Interest::READABLE)?;
-        Ok(Self { socket: Some(socket), wants_room: false, frames: FrameEnds::new() })
+        let socket = {
+            let _runtime = tasks.runtime().enter();
+            Some(register(socket.into_std()?.into(), Interest::READABLE)?)
+        };
+        Ok(Self {
+            socket,
+            wants_room: false,
+            frames: FrameEnds::new(),
+            put_off: Bytes::new(),
+            counted_bytes: 0,
+            tasks,
+        })
+    }
+
+    /// How many of these next bytes belong to this turn.
+    fn share_of_turn(&mut self, bytes: &[u8]) -> usize {
+        let (mut taken, mut is_bulk) = (0, true);
+        while taken < bytes.len() && self.frames.small_frames < SMALL_FRAMES_PER_TURN {
+            let end = bytes.len().min(taken + self.frames.payload_left + SMALL_FRAME_BYTES);
+            is_bulk &= self.frames.pass(&bytes[taken..end]);
+            taken = end;
+        }
+        self.counted_bytes += taken;
+        let are_many = self.frames.small_frames >= SMALL_FRAMES_PER_TURN;
+        if are_many {
+            self.tasks.note_small_frames();
+        }
+        // At most a window is unread, so the few small frames among large ones never add up.
+        if are_many || self.counted_bytes > RECEIVE_WINDOW_BYTES as usize {
+            (self.frames.small_frames, self.counted_bytes) = (0, 0);
+        }
+        note_read(is_bulk, taken);
+        taken
     }
 
     pub fn unread(&self) -> Unread {
@@ -117,8 +154,8 @@ fn register(socket: Arc<UnixStream>, interest: Interest) -> io::Result<AsyncFd<A
 }
 
 /// A long read amid a large request does not end the connection's turn.
-fn note_read(frames: &mut FrameEnds, bytes: &[u8]) {
-    if frames.pass(bytes) && bytes.len() > LARGEST_READ_BYTES / 2 {
+fn note_read(is_bulk: bool, bytes: usize) {
+    if is_bulk && bytes > LARGEST_READ_BYTES / 2 {
         keep_turn_to_read();
     }
 }
@@ -157,8 +194,8 @@ impl<R: AsyncRead + Unpin> AsyncRead for Paced<R> {
             keep_turn_to_read();
             return Poll::Pending;
         }
-        note_read(frames, room.filled());
         let bytes = room.filled().len();
+        note_read(frames.pass(room.filled()), bytes);
         *read_bytes += bytes;
         if *read_bytes >= PACED_TURN_BYTES {
             *read_bytes = 0;
@@ -175,6 +212,16 @@ impl AsyncRead for Connection {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if !self.put_off.is_empty() {
+            if !take_turn_to_read() {
+                return Poll::Pending;
+            }
+            let next = self.put_off.slice(..self.put_off.len().min(buf.remaining()));
+            let taken = self.share_of_turn(&next);
+            buf.put_slice(&next[..taken]);
+            self.put_off.advance(taken);
+            return Poll::Ready(Ok(()));
+        }
         let mut readable = ready!(self.socket()?.poll_read_ready(cx))?;
         if !take_turn_to_read() {
             return Poll::Pending;
@@ -185,8 +232,9 @@ impl AsyncRead for Connection {
             Ok(read) => read?,
             Err(_nothing_yet) => return self.poll_read(cx, buf),
         };
-        note_read(&mut self.frames, &room[..bytes]);
-        buf.advance(bytes);
+        let taken = self.share_of_turn(&room[..bytes]);
+        self.put_off = Bytes::copy_from_slice(&room[taken..bytes]);
+        buf.advance(taken);
         Poll::Ready(Ok(()))
     }
 }
@@ -242,10 +290,10 @@ impl AsyncWrite for Connection {
 #[cfg(test)]
 mod tests {
     use tokio::io::AsyncReadExt;
+    use tokio::runtime::Handle;
     use tokio::sync::oneshot;
 
     use super::*;
-    use crate::transport::tasks::Tasks;
 
     #[tokio::test]
     async fn two_turns_amid_a_large_request_read_no_more_than_a_connection_pays_for() {

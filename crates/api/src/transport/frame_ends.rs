@@ -9,10 +9,14 @@ const PREFACE_BYTES: usize = 24;
 const HEAD_BYTES: usize = 9;
 const DATA_TYPE: u8 = 0;
 const LEAST_BULK_BYTES: usize = 4 << 10;
+/// The `h2` crate charges an unread frame of a request what it lacks of this.
+pub(crate) const SMALL_FRAME_BYTES: usize = 256;
 
 pub(crate) struct FrameEnds {
     /// What is still to come of the current frame's payload.
     pub payload_left: usize,
+    /// How many small frames of requests have begun. The caller may reset it.
+    pub small_frames: usize,
     head_bytes_seen: usize,
     length: usize,
     /// Whether the current frame is a large part of a request.
@@ -21,7 +25,13 @@ pub(crate) struct FrameEnds {
 
 impl FrameEnds {
     pub fn new() -> Self {
-        Self { payload_left: PREFACE_BYTES, head_bytes_seen: 0, length: 0, is_bulk: false }
+        Self {
+            payload_left: PREFACE_BYTES,
+            small_frames: 0,
+            head_bytes_seen: 0,
+            length: 0,
+            is_bulk: false,
+        }
     }
 
     /// Takes the connection's next bytes, and returns whether they hold only large frames of requests.
@@ -34,7 +44,11 @@ impl FrameEnds {
             (bytes, self.head_bytes_seen) = (rest, self.head_bytes_seen + 1);
             match self.head_bytes_seen {
                 ..=3 => self.length = self.length << 8 | usize::from(byte),
-                4 => self.is_bulk = byte == DATA_TYPE && self.length >= LEAST_BULK_BYTES,
+                4 => {
+                    self.is_bulk = byte == DATA_TYPE && self.length >= LEAST_BULK_BYTES;
+                    self.small_frames +=
+                        usize::from(byte == DATA_TYPE && self.length < SMALL_FRAME_BYTES);
+                }
                 HEAD_BYTES => {
                     (self.payload_left, self.length, self.head_bytes_seen) = (self.length, 0, 0);
                     is_bulk &= self.is_bulk;

@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Limited, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
 use keelway_proto::Refusal;
@@ -20,6 +20,8 @@ use tokio_util::io::ReaderStream;
 use tonic::Status;
 use tower::BoxError;
 
+use crate::limits::quota::Permit;
+use crate::transport::connection::RECEIVE_WINDOW_BYTES;
 use crate::transport::tasks::Tasks;
 
 /// How far a request may fall behind the least rate. One that never ends would hold its bytes for ever.
@@ -38,18 +40,42 @@ impl RequestBody {
     }
 
     /// For a stream of any length, of which so many bytes wait in a copy. It goes on until the sender is dropped.
-    pub fn copy_ahead(self, most_bytes: usize) -> (DuplexStream, oneshot::Sender<()>) {
+    /// Small frames can't wait outside the copy, so those that don't fit take more memory, as far as `permit` allows.
+    pub fn copy_ahead(
+        self,
+        most_bytes: usize,
+        mut permit: Permit,
+    ) -> (DuplexStream, oneshot::Sender<()>) {
         let ((copy, mut writer), (stop, stopped)) =
             (tokio::io::duplex(most_bytes), oneshot::channel());
+        let mut small_frames = self.tasks.small_frames();
         self.tasks.clone().spawn(async move {
-            let mut frames = self.into_data_stream();
+            let (mut frames, mut extra) = (self.into_data_stream().fuse(), Vec::new());
             let copy_all = async {
-                while let Ok(Some(data)) = frames.try_next().await
-                    && writer.write_all(&data).await.is_ok()
-                {}
+                while let Ok(Some(mut data)) = frames.try_next().await {
+                    let mut size = 0;
+                    while !data.is_empty() {
+                        tokio::select! {
+                            biased;
+                            written = writer.write_buf(&mut data) => { written.ok()?; }
+                            Ok(()) = small_frames.changed() => {
+                                // A vector may take twice its length.
+                                while permit.grow_to(2 * (size + extra.len() + RECEIVE_WINDOW_BYTES as usize)).is_ok()
+                                    && let Some(Some(frame)) = frames.next().now_or_never()
+                                {
+                                    extra.extend_from_slice(&frame.ok()?);
+                                }
+                            }
+                        }
+                        if data.is_empty() {
+                            (size, data) = (extra.len(), std::mem::take(&mut extra).into());
+                        }
+                    }
+                }
+                Some(())
             };
             tokio::select! {
-                () = copy_all => {}
+                _ = copy_all => {}
                 _ = stopped => {}
             }
         });

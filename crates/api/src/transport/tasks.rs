@@ -12,6 +12,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use futures_util::{FutureExt, future::BoxFuture, task::AtomicWaker};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 
 /// Enough for two batches, since a subscription runs before and after each write. The rest of a backlog goes home.
 const MOST_POLLS_HERE: usize = 5;
@@ -41,6 +42,7 @@ struct Shared {
     /// Held while any of the tasks runs. So whoever has it waits for no lock inside HTTP/2.
     turn: Mutex<()>,
     runtime: Arc<Handle>,
+    small_frames: watch::Sender<()>,
 }
 
 struct Task {
@@ -54,11 +56,30 @@ struct Task {
 
 impl Tasks {
     pub fn new(number: u64, runtime: Arc<Handle>) -> Self {
-        Self(Arc::new(Shared { number: Some(number), turn: Mutex::default(), runtime }))
+        Self::numbered(Some(number), runtime)
     }
 
     pub fn remote(runtime: Arc<Handle>) -> Self {
-        Self(Arc::new(Shared { number: None, turn: Mutex::default(), runtime }))
+        Self::numbered(None, runtime)
+    }
+
+    fn numbered(number: Option<u64>, runtime: Arc<Handle>) -> Self {
+        let (turn, small_frames) = Default::default();
+        Self(Arc::new(Shared { number, turn, runtime, small_frames }))
+    }
+
+    pub fn runtime(&self) -> &Handle {
+        &self.0.runtime
+    }
+
+    /// So many small frames have come that each call must take its own, even if it has no use for them yet.
+    pub fn note_small_frames(&self) {
+        self.0.small_frames.send_replace(());
+    }
+
+    /// Changes at each [`Self::note_small_frames`].
+    pub fn small_frames(&self) -> watch::Receiver<()> {
+        self.0.small_frames.subscribe()
     }
 
     pub fn spawn_connection(&self, connection: impl Future<Output = ()> + Send + 'static) {

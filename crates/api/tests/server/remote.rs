@@ -161,6 +161,14 @@ async fn a_follower_of_either_role_can_resume_with_the_longest_list() {
         request.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
         let mut batches = stub.follow(request).await.unwrap().into_inner();
         assert_eq!(batches.message().await.unwrap().unwrap().from_slot, first);
+        if token == HOST {
+            // Bug 13102. Its largest block fits beside that list.
+            let mut request = tonic::Request::new(futures_util::stream::empty());
+            request
+                .metadata_mut()
+                .insert("authorization", format!("Bearer {HOST}").parse().unwrap());
+            stub.produce(request).await.unwrap().into_inner().message().await.unwrap().unwrap();
+        }
     }
 }
 

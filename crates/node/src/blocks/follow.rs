@@ -89,7 +89,12 @@ pub async fn log_ancestor(node: &NodeHandle, (slot, id): BlockName) -> Option<Ca
 async fn has_room(core: &Core, slot: u64, bytes: u64) -> bool {
     let (log, segment_bytes, window) = (core.reader.clone(), core.segment_bytes(), core.window());
     let check = move || has_room_for_old_block(&log, segment_bytes, bytes, slot + 1..=window.last);
-    slot + u64::from(core.settings.window_behind) >= window.tip || run(Queue::Host, check).await
+    is_recent(core, slot) || run(Queue::Host, check).await
+}
+
+/// Whether the slot would be in the window even if no root held that back.
+fn is_recent(core: &Core, slot: u64) -> bool {
+    slot.saturating_add(core.settings.window_behind.into()) >= core.window().tip
 }
 
 /// Whether the log would take a block.
@@ -118,13 +123,14 @@ impl Drop for Admitted<'_> {
     }
 }
 
-/// For a remote reader, which gets the block without its being logged.
+/// For a remote reader, which may not pick what the log keeps. A recent block that the log would take is left to
+/// repair, so that it is durable first. The reader gets any other without its being logged.
 pub async fn read_ancestor(node: &NodeHandle, block: BlockName) -> Option<WaitingBlock> {
     if let Some(found) = at_hand(node, block).await {
         return Some(found);
     }
-    if node.core.window().first <= block.0 {
-        tokio::time::sleep(HEAD_START_OF_REPAIR).await;
+    if is_recent(&node.core, block.0) && way_into_log(node, block).await? == Way::Open {
+        return None;
     }
     search(node, block, false).await
 }

@@ -143,6 +143,39 @@ async fn an_ancestor_is_logged_for_a_remote_host_but_not_for_a_reader() {
     assert_eq!(subject.late_slots(), [960]);
 }
 
+/// Bug 11033.
+#[tokio::test]
+async fn a_reader_gets_a_recent_ancestor_only_from_the_log() {
+    let (mut rig, parent) = (Rig::new(2), Served::honest(999, [0; 32], 5, b"parent"));
+    serve_only_by_id(&rig, vec![parent.clone()]).await;
+    let (token, address) = (rig.folder.path().join("read"), (rig.address(0).ip(), 16_902).into());
+    std::fs::write(&token, "r".repeat(16)).unwrap();
+    (rig.settings.api_listen, rig.settings.api_read_token_file) =
+        (Some(address), Some(token.clone()));
+    let subject = Subject::start(&rig, schedule(0..2000), 150, 1000);
+    subject.ready().await;
+    let (id, parent_id) = (vec![1; 32].into(), parent.id.to_vec().into());
+    let child = proto::Block { slot: 1000, id, parent_slot: 999, parent_id, ..Default::default() };
+    let mut list = Inventory::from_slot(999);
+    list.note(&proto::FollowKind::Block(child)).unwrap();
+    let client = Client::remote(&format!("http://{address}"), Token::read(token).ok(), None);
+    let mut follower = client.unwrap().follow(list);
+    let reading = async {
+        loop {
+            for event in follower.next_batch().await.unwrap().events {
+                match event.kind.unwrap() {
+                    proto::FollowKind::Missing(_) => {
+                        subject.node.submit_fragments(parent.fragments.clone()).await.unwrap();
+                    }
+                    proto::FollowKind::Block(block) => return (block.slot, event.unlogged),
+                    _ => {}
+                }
+            }
+        }
+    };
+    assert_eq!(tokio::time::timeout(PATIENCE, reading).await, Ok((999, false)));
+}
+
 #[tokio::test]
 async fn another_version_and_older_ancestors_come_beside_a_liars_false_links() {
     let (rig, mut chain) = (Rig::new(2), Served::chain(960..999));

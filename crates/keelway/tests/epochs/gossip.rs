@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use keelway_client::{Kind, Start};
 use keelway_fragment::alpenglow::{Marker, Parent};
@@ -156,6 +157,37 @@ async fn a_slot_that_has_ended_is_still_asked_for_and_comes_late() {
     }
     cluster.state.lock().unwrap().1.sets.insert(231, sets);
     events_until(&rig, |it| matches!(it, Kind::Late(late) if late.slot == 231)).await;
+}
+
+/// Bug 12201.
+#[tokio::test]
+async fn a_first_start_gets_all_of_its_window_though_that_moves_on() {
+    let mut cluster = Cluster::start();
+    let mut slow = cluster.state.lock().unwrap().1.sets.clone();
+    cluster.state.lock().unwrap().1.sets = slow.split_off(&229);
+    let (rig, _) = cluster.start_node();
+    rig.until(|it| it.blocks == 2).await;
+    cluster.make(231..256);
+    rig.until(|it| it.blocks == 27 && it.window.unwrap().tip == 255).await;
+    cluster.state.lock().unwrap().1.sets.append(&mut slow);
+    rig.until(|it| it.blocks + it.chain.as_ref().unwrap().late_blocks == 31).await;
+}
+
+/// Bug 12203.
+#[tokio::test]
+async fn an_rpc_that_hangs_keeps_no_other_from_listing_the_validators() {
+    let cluster = Cluster::start();
+    let (mut rig, _) = cluster.start_node();
+    cluster.assert_delivered(&rig).await;
+    rig.kill();
+    _ = std::fs::remove_file(rig.folder.path().join("data/solana-validators"));
+    let hung = MockRpc::at(230);
+    hung.state().delay = Some(("getClusterNodes", Duration::from_secs(3600), 0));
+    rig.flags.insert(0, hung.flag());
+    rig.restart();
+    let status = rig.until(|it| it.gossip.as_ref().is_some_and(|it| it.nodes > 0)).await;
+    // The call to the first has 30 s.
+    assert!(status.uptime_ms < 30_000, "{status:?}");
 }
 
 /// Bug 12202.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keelway_intake::Outcome;
 use keelway_sequencer::WindowTracker;
-use keelway_types::{MemoryLimits, Now, TipSource, Window, WindowSettings};
+use keelway_types::{MemoryLimits, Now, Rules, TipSource, Window, WindowSettings};
 
 use crate::missed::{after, lead, many_leaders, rig_at, tracker};
 use crate::rig::*;
@@ -59,6 +59,19 @@ fn a_jump_of_the_clock_expires_nothing_until_it_has_lasted_a_window() {
     assert_eq!(story_after(300..301, 1_000, 1_200), "r");
     assert_eq!(story_after(301..450, 9_000, 1_300), "r");
     assert_eq!(story_after(450..452, 9_000, 1_300), "rA");
+}
+
+/// Bug 12209. Twelve absent leaders' turns take 9.6 s.
+#[test]
+fn under_solanas_rules_the_window_keeps_up_with_skipped_turns() {
+    for (rules, is_admitted) in [(Rules::Solana, true), (Rules::Keelway, false)] {
+        let rig = Rig::with(Setup { window: at(1_000), rules, ..Setup::default() });
+        let source = TipSource::Host { tip: 1_000 };
+        let mut tracker = WindowTracker::new(WindowSettings::default(), source, Now::default());
+        tracker.follow(rig.pipeline.books.sequencer(), &many_leaders(), Now::default());
+        tracker.window(Now::default());
+        assert_eq!(tracker.window(after(24, 24)).last >= 1_049, is_admitted);
+    }
 }
 
 #[test]

@@ -75,6 +75,10 @@ impl Slot {
 }
 
 impl Sequencer {
+    pub(crate) fn rules(&self) -> Rules {
+        self.rules
+    }
+
     /// A slot that is under way while the rules change gets its parent and ids by Solana's, whichever came first.
     pub(super) fn name_logged_sets(&mut self, slot: u64, store: &dyn Store) {
         let is_due = |it: &Slot| {

@@ -136,11 +136,23 @@ Any = collections.namedtuple("Any", "slot start end first_parity root chained sh
 
 
 def any_set(
-    key, slot, k, m, start=0, first_parity=0, chained=bytes(32), offset=1, last=False, rng=random
+    key,
+    slot,
+    k,
+    m,
+    start=0,
+    first_parity=0,
+    chained=bytes(32),
+    offset=1,
+    last=False,
+    rng=random,
+    begins=b"",
+    odd_parity=False,
 ):
+    """Its bytes are random after `begins`. With `odd_parity`, its parity is not its data's."""
     height = (k + m - 1).bit_length()
     room = 1083 - 20 * height
-    payload = rng.randbytes(k * room)
+    payload = begins + rng.randbytes(k * room - len(begins))
 
     def head(variant, index):
         return struct.pack("<BQIHI", variant | height, slot, index, CHAIN, start)
@@ -153,7 +165,7 @@ def any_set(
     ]
     bodies = list(data)
     for j, row in enumerate(matrix(k, m)):
-        total = 0
+        total = odd_parity << 1000
         for shard, table in zip(data, row, strict=False):
             total ^= int.from_bytes(shard.translate(table), "little")
         bodies.append(

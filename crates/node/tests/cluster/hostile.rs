@@ -126,6 +126,20 @@ async fn a_node_that_is_catching_up_lists_and_serves_its_log_and_denies_nothing(
     assert_eq!(ask(&mut transfer.unwrap().split(), blocks).await.unwrap(), Answer::CatchingUp);
 }
 
+/// Bug 12002.
+#[tokio::test]
+async fn a_list_names_the_logs_newest_block_however_old() {
+    for slots in [vec![], vec![1], vec![3, 4, 7], Vec::from_iter((200..330).chain([333]))] {
+        let (mut rig, blocks) =
+            (Rig::new(2), Vec::from_iter(slots.iter().map(|&it| Block::new(it, 1, 0))));
+        rig.preload(0, &Vec::from_iter(&blocks)).await;
+        rig.start(0);
+        let mut connection = connect(&rig, &endpoint(1), 0).await.unwrap();
+        let Answer::List { heads, .. } = first_list(&mut connection).await else { panic!() };
+        assert_eq!(heads, Vec::from_iter(blocks.last().map(|it| (it.slot, it.id()))));
+    }
+}
+
 #[tokio::test]
 async fn a_poll_is_told_of_all_that_is_durable() {
     let rig = serving(Rig::new(3), &Block::new(TIP, 1, 0)).await;

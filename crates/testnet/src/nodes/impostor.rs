@@ -204,7 +204,11 @@ impl Impostor {
     async fn true_answer(&self, request: &Request) -> Option<Answer> {
         let (sender, answer) = oneshot::channel();
         self.questions.try_send((request.clone(), sender)).ok()?;
-        timeout(SOURCE_PATIENCE, answer).await.ok()?.ok()
+        match timeout(SOURCE_PATIENCE, answer).await.ok()?.ok()? {
+            // The lies about a poll are made from these.
+            Answer::List { held, .. } => Some(Answer::Holdings(held)),
+            answer => Some(answer),
+        }
     }
 
     /// Stays with one honest node until that fails to answer in time.

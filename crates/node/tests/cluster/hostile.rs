@@ -129,7 +129,7 @@ async fn a_node_that_is_catching_up_lists_and_serves_its_log_and_denies_nothing(
 /// Bug 12002.
 #[tokio::test]
 async fn a_list_names_the_logs_newest_block_however_old() {
-    for slots in [vec![], vec![1], vec![3, 4, 7], Vec::from_iter((200..330).chain([333]))] {
+    for slots in [vec![], vec![501], vec![503, 504, 507], Vec::from_iter((600..730).chain([733]))] {
         let (mut rig, blocks) =
             (Rig::new(2), Vec::from_iter(slots.iter().map(|&it| Block::new(it, 1, 0))));
         rig.preload(0, &Vec::from_iter(&blocks)).await;

@@ -1,5 +1,5 @@
 //! The chain grows as the run goes: a leader signs only if its node is ready, and builds on the newest block that it
-//! has of its seat.
+//! has of its seat, or on the one that `MayLead` offers.
 
 use std::collections::BTreeMap;
 use std::net::UdpSocket;
@@ -7,14 +7,17 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use keelway_node::NodeHandle;
-use keelway_node::proto::{SetEpochRequest, Validator};
+use keelway_node::proto::{MayLeadReply, MayLeadRequest, SetEpochRequest, Validator};
 use keelway_testnet::CHAIN_VERSION;
 use keelway_testnet::traffic::{Chain, Lie, SignedBlock};
 use rand::Rng;
+use tokio::time::sleep;
 
-use crate::os;
+use crate::consumers::accept_refusal;
+use crate::host::POLL;
 use crate::scenario::{LONGEST_RUN, STORM, Scenario, address};
 use crate::world::{World, scenario, trace, world};
+use crate::{os, parents};
 
 pub const STAKE: u64 = 1_000_000;
 const LIES: [Lie; 5] = [Lie::Equivocation, Lie::Split, Lie::BadSet, Lie::Overlap, Lie::Chain];
@@ -83,6 +86,9 @@ fn sign(world: &mut World, slot: u64, parent: Option<u64>) -> &SignedBlock {
 
 /// Submits the blocks of the member whose place the node has.
 pub async fn lead(node: NodeHandle, index: usize) {
+    if scenario().leads_by_may_lead {
+        return lead_by_may_lead(node, index).await;
+    }
     loop {
         for slot in scenario().next_round().await {
             scenario().await_seat(slot).await;
@@ -90,21 +96,53 @@ pub async fn lead(node: NodeHandle, index: usize) {
             if world().places[member] != index || node.readiness().is_err() {
                 continue;
             }
-            let fragments: Vec<Bytes> = {
-                let world = &mut *world();
-                if is_lie(&world.chain, slot) || world.signed.contains_key(&slot) {
-                    continue;
-                }
+            let parent = {
+                let world = world();
                 let held = world.nodes[index].holdings.blocks.range(..slot).map(|(&slot, _)| slot);
-                let parent = parent_among(held, slot);
-                let sets = &sign(world, slot, parent).sets;
-                sets.iter().flat_map(|set| set.fragments.iter().cloned().map(Bytes::from)).collect()
+                parent_among(held, slot)
             };
-            if let Err(refusal) = node.submit_fragments(fragments).await {
-                trace(format_args!("slot {slot} was refused: {refusal}"));
-                world().count(format!("submission refused as {}", refusal.name()));
-            }
+            submit(&node, slot, parent).await;
         }
+    }
+}
+
+async fn lead_by_may_lead(node: NodeHandle, index: usize) {
+    let mut from_slot = scenario().first_slot;
+    loop {
+        let member = world().places.iter().position(|&holder| holder == index);
+        let Some(member) = member.filter(|_| !scenario().quiet.contains(&os::now())) else {
+            sleep(POLL).await;
+            continue;
+        };
+        let leader = scenario().seed.identity(member).public().0.to_vec().into();
+        let wait_ms = POLL.as_millis() as u32;
+        match node.may_lead(MayLeadRequest { leader, from_slot, wait_ms }).await {
+            Ok(MayLeadReply { now: true, slot: Some(slot), newest, .. }) => {
+                from_slot = slot + 1;
+                let parent = newest.map(|block| block.slot);
+                parents::check(index, slot, parent);
+                if scenario().empty_seat != Some(slot % scenario().seats.count) {
+                    submit(&node, slot, parent).await;
+                }
+            }
+            Ok(_) => {}
+            Err(refusal) => accept_refusal("MayLead", index, refusal).await,
+        }
+    }
+}
+
+async fn submit(node: &NodeHandle, slot: u64, parent: Option<u64>) {
+    let fragments: Vec<Bytes> = {
+        let world = &mut *world();
+        if is_lie(&world.chain, slot) || world.signed.contains_key(&slot) {
+            return;
+        }
+        let sets = &sign(world, slot, parent).sets;
+        sets.iter().flat_map(|set| set.fragments.iter().cloned().map(Bytes::from)).collect()
+    };
+    if let Err(refusal) = node.submit_fragments(fragments).await {
+        trace(format_args!("slot {slot} was refused: {refusal}"));
+        world().count(format!("submission refused as {}", refusal.name()));
     }
 }
 

@@ -11,6 +11,7 @@ mod host;
 mod leaders;
 mod liar;
 mod os;
+mod parents;
 mod readiness;
 mod rpc;
 mod run;

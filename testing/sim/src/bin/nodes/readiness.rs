@@ -27,11 +27,8 @@ pub async fn watch(node: NodeHandle, index: usize) {
             fail("it is ready, though it has long reached no peer");
         }
         if look % LOOKS_PER_STATUS == 0 {
-            let status = node.status();
-            let state = &mut world().nodes[index];
-            state.life().role = status.member.unwrap_or_default().role;
-            let known = status.peers.unwrap_or_default().listed as usize + 1;
-            state.holdings.has_met_all |= known >= scenario().members;
+            let role = node.status().member.unwrap_or_default().role;
+            world().nodes[index].life().role = role;
         }
         if world().nodes[index].life().unready != unready {
             trace(unready.as_ref().map_or("ready".into(), |why| format!("not ready: {why}")));
@@ -96,9 +93,8 @@ async fn check_start(node: NodeHandle, index: usize) {
     world.count("starts checked");
 }
 
-/// A starter may trust any peer that serves, may do without a third of the members, and counts one that is stopped as
-/// holding nothing. So it must have a block if each peer that served meanwhile held it, and over a third of the
-/// members served it all the while.
+/// A starter may trust one ready peer, or a share of the members whether they are ready or not. So it must have a
+/// block if each peer that served meanwhile held it, and any such share has a member whose log held it.
 fn is_owed_to_starter(
     world: &World,
     index: usize,
@@ -106,22 +102,14 @@ fn is_owed_to_starter(
     began: Duration,
     ready_at: Duration,
 ) -> bool {
-    let is_meanwhile =
-        |life: &&Life| life.began <= ready_at && life.ended.is_none_or(|at| at >= began);
-    let mut holders = 0;
-    for peer in world.sources_of(index) {
-        let mut lives = world.nodes[peer].lives.iter().filter(is_meanwhile);
-        if world.has_held(peer, slot, began) {
-            let serves_throughout = |life: &Life| {
-                life.caught_up.is_some_and(|at| at <= began)
-                    && life.ended.is_none_or(|at| at > ready_at)
-            };
-            let is_known =
-                !world.may_miss_members(index) || world.are_linked_since(index, peer, began);
-            holders += usize::from(is_known && lives.any(serves_throughout));
-        } else if lives.any(|life| life.caught_up.is_some_and(|at| at < ready_at - POLL)) {
-            return false;
-        }
-    }
-    3 * holders > scenario().members && scenario().liar().is_none()
+    let has_served = |life: &Life| {
+        life.ended.is_none_or(|at| at >= began)
+            && life.caught_up.is_some_and(|at| at < ready_at - POLL)
+    };
+    let has_served_without = |peer: usize| {
+        !world.has_held(peer, slot, began) && world.nodes[peer].lives.iter().any(has_served)
+    };
+    scenario().liar().is_none()
+        && !world.sources_of(index).into_iter().any(has_served_without)
+        && world.is_in_every_quorum(index, slot, began)
 }

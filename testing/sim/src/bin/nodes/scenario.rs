@@ -24,6 +24,8 @@ pub const LIAR: usize = 50;
 pub const FIRST_RPC: usize = 100;
 /// The machine of the simulator itself, and of the leaders that lie.
 pub const OUTSIDE: usize = 200;
+/// From this seed on, hosts lead by `MayLead`, and the chain often falls quiet.
+const FIRST_MAY_LEAD_SEED: u64 = 1_000_000_000;
 const ROUNDS_PER_TURN: u64 = 4;
 const LONGEST_SEAT_LAG: Duration = Duration::from_millis(140);
 const PORT: u16 = 8002;
@@ -91,6 +93,10 @@ pub struct Scenario {
     pub rpcs_throttle: bool,
     /// The share of the chain's rate at which a follower reads, once all else is checked.
     pub slow_follower: Option<f64>,
+    /// Otherwise a host leads whenever its node is ready, on the newest block that it has.
+    pub leads_by_may_lead: bool,
+    /// No leader signs during this time.
+    pub quiet: Range<Duration>,
     pub faults: Vec<Fault>,
 }
 
@@ -139,6 +145,8 @@ impl Scenario {
             delay: Duration::from_millis(*[1, 10, 60].choose(rng).expect("there are some")),
             rpcs_throttle: rng.random_ratio(1, 4),
             slow_follower,
+            leads_by_may_lead: seed.0 >= FIRST_MAY_LEAD_SEED,
+            quiet: Range::default(),
             faults: Vec::new(),
         };
         if members >= 3 && !scenario.joins_by_entrypoint && rng.random_ratio(1, 3) {
@@ -150,6 +158,13 @@ impl Scenario {
         }
         scenario.draw_seats(proposers);
         scenario.faults = faults::draw(&scenario, rng);
+        if scenario.leads_by_may_lead {
+            // The checks could not tell which version of a lie a leader should build on.
+            scenario.has_lying_leaders = false;
+            if rng.random() {
+                scenario.quiet = STORM.mul_f64(rng.random_range(0.05..0.5))..STORM;
+            }
+        }
         scenario
     }
 

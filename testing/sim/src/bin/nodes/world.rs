@@ -41,8 +41,6 @@ pub struct Holdings {
     pub owed_from: Option<u64>,
     /// The tip at the first start on this disk. The host knows no earlier epoch.
     pub snapshot: Option<u64>,
-    /// It has known of every member, on this disk.
-    pub has_met_all: bool,
 }
 
 /// One process of a node.
@@ -138,15 +136,14 @@ impl World {
         }
     }
 
-    /// Open bug 10320: whether the node's member may have begun a new cluster with others that have lost their disks too.
-    /// Without a list, they can't tell a member that is out of reach from a validator that runs no node.
-    pub fn may_miss_members(&self, node: usize) -> bool {
+    /// Whether so many of the node's peers have held a block since then that one of them is in any share of the
+    /// members that may stand for all: two thirds of a list, or five eighths of the stake without one.
+    pub fn is_in_every_quorum(&self, node: usize, slot: u64, since: Duration) -> bool {
         let scenario = scenario();
-        let has_lost_disk = |&it: &usize| scenario.faults.iter().any(|fault| fault.has_wiped(it));
-        let members = if self.places.contains(&node) { vec![node] } else { self.sources_of(node) };
-        scenario.joins_by_entrypoint
-            && self.places.iter().copied().filter(has_lost_disk).count() > 1
-            && members.iter().any(|it| has_lost_disk(it) && !self.nodes[*it].holdings.has_met_all)
+        let holds = |&peer: &usize| self.has_held(peer, slot, since);
+        let holders = self.sources_of(node).into_iter().filter(holds).count();
+        let members = scenario.members + usize::from(scenario.liar().is_some());
+        if scenario.joins_by_entrypoint { 8 * holders > 3 * members } else { 3 * holders > members }
     }
 
     /// The nodes that this one asks for blocks.

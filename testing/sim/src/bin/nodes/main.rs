@@ -11,6 +11,7 @@ mod host;
 mod leaders;
 mod liar;
 mod os;
+mod outages;
 mod parents;
 mod readiness;
 mod rpc;

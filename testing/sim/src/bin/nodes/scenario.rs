@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
 use crate::faults::{self, Fault};
-use crate::os;
+use crate::{os, outages};
 
 /// Faults begin and end within this time.
 pub const STORM: Duration = Duration::from_secs(40);
@@ -24,7 +24,7 @@ pub const LIAR: usize = 50;
 pub const FIRST_RPC: usize = 100;
 /// The machine of the simulator itself, and of the leaders that lie.
 pub const OUTSIDE: usize = 200;
-/// From this seed on, hosts lead by `MayLead`, and the chain often falls quiet.
+/// From this seed on, hosts lead by `MayLead`, and there are [`outages`].
 const FIRST_MAY_LEAD_SEED: u64 = 1_000_000_000;
 const ROUNDS_PER_TURN: u64 = 4;
 const LONGEST_SEAT_LAG: Duration = Duration::from_millis(140);
@@ -161,9 +161,7 @@ impl Scenario {
         if scenario.leads_by_may_lead {
             // The checks could not tell which version of a lie a leader should build on.
             scenario.has_lying_leaders = false;
-            if rng.random() {
-                scenario.quiet = STORM.mul_f64(rng.random_range(0.05..0.5))..STORM;
-            }
+            outages::add(&mut scenario, rng);
         }
         scenario
     }

@@ -104,7 +104,10 @@ impl Scenario {
     /// With `proposers`, the seed does not pick their number.
     pub fn new(seed: u64, proposers: Option<u64>) -> Self {
         let (seed, rng) = (Seed(seed), &mut Seed(seed).rng("whole nodes", 0));
-        let slow_follower = rng.random_ratio(1, 10).then(|| rng.random_range(0.5..1.0));
+        let leads_by_may_lead = seed.0 >= FIRST_MAY_LEAD_SEED;
+        // A follower's speed is a share of a chain that fills every slot, which those hosts don't.
+        let is_slow = rng.random_ratio(1, 10) && !leads_by_may_lead;
+        let slow_follower = is_slow.then(|| rng.random_range(0.5..1.0));
         let sizes: &[usize] =
             if slow_follower.is_some() { &[1, 2] } else { &[1, 2, 2, 3, 3, 3, 4, 4, 5, 5, 6] };
         let members = *sizes.choose(rng).expect("there are some");
@@ -145,7 +148,7 @@ impl Scenario {
             delay: Duration::from_millis(*[1, 10, 60].choose(rng).expect("there are some")),
             rpcs_throttle: rng.random_ratio(1, 4),
             slow_follower,
-            leads_by_may_lead: seed.0 >= FIRST_MAY_LEAD_SEED,
+            leads_by_may_lead,
             quiet: Range::default(),
             faults: Vec::new(),
         };

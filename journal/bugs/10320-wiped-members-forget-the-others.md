@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Until a node has once been ready on its folder, all stake without a record counts as silent, and it stores no records. A founder says with `--cold-start` that the cluster is new. See [the rule and its cost](../evidence.md).
 
-**What stays a limit.** Wiped members that have five eighths of all stake start by themselves, as a new chain's must. They can't tell a member that is out of reach from a validator that runs no node, so their denials don't count it as unreachable. Counting each staked key without a record would keep every node of a partly adopted chain from ever saying that nobody has a block.
+**What is left.** Wiped members that have five eighths of all stake start by themselves, as a new chain's must. Their denials are [bug 13004](13004-wiped-majority-denies-a-block.md).
 
 **Tests.** `stake_without_a_record_is_silent_until_the_node_has_once_been_ready`, and `an_entrypoint_that_has_lost_its_disk_founds_no_second_cluster`.

@@ -198,8 +198,9 @@ impl Plain {
             true => "not_found",
             false => "unscheduled",
         };
-        // An observer or a spare can ask the other members only for a block whose id it knows.
-        let unasked = u32::from(id.is_none() && self.node.cluster.is_spare());
+        // An observer or a spare can ask the other members only for a block whose id it knows, which is the last slot's.
+        let is_by_id = id.is_some() && first_slot == last_slot;
+        let unasked = u32::from(!is_by_id && self.node.cluster.is_spare());
         let unasked = unasked.max(fetch::unasked_validators(&self.node.core));
         let id = id.map(|id| id.to_vec().into()).unwrap_or_default();
         let unreachable_peers =

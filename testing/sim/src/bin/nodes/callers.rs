@@ -90,6 +90,7 @@ fn lacks_leader(node: &NodeHandle, index: usize) -> impl Fn(u64) -> bool + use<>
 /// A denial that counts no peer as unreachable speaks for all of them, and any other for those in reach.
 fn check_denial(index: usize, slot: u64, asked: Duration, speaks_for_all: bool, words: &str) {
     let world = &*world();
+    let speaks_for_all = speaks_for_all && !world.may_miss_members(index, asked);
     let old_primary_holds_it = world.has_held(0, slot, asked);
     let is_spoken_for = |&peer: &usize| {
         speaks_for_all

@@ -112,6 +112,13 @@ impl Fault {
         self.stops_nodes() && self.victims.contains(&node) && self.time.contains(&os::now())
     }
 
+    /// Whether it has taken this node's disk by now.
+    pub fn has_wiped(&self, node: usize) -> bool {
+        let is_due =
+            matches!(self.kind, Kind::Wipe | Kind::OldDisk) && self.time.start <= os::now();
+        is_due && self.victims.contains(&node)
+    }
+
     /// A fault that meets the victims as they start again, in their links or in all their peers.
     fn follow_up(&self, nodes: usize, rng: &mut impl Rng) -> Self {
         use Kind::{Cut, CutInbound, CutOutbound, Kill, Pause, ReadErrors, SlowDisk, SlowLinks};

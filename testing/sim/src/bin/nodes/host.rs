@@ -47,6 +47,7 @@ pub async fn supervise(node: usize) {
                     caught_up: None,
                     unready: Some("it is starting".into()),
                     role: String::new(),
+                    met_all_at: None,
                     seen_seq: 0,
                     must_stop: false,
                     has_stopped: false,

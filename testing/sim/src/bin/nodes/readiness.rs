@@ -27,8 +27,12 @@ pub async fn watch(node: NodeHandle, index: usize) {
             fail("it is ready, though it has long reached no peer");
         }
         if look % LOOKS_PER_STATUS == 0 {
-            let role = node.status().member.unwrap_or_default().role;
-            world().nodes[index].life().role = role;
+            let status = node.status();
+            let state = &mut world().nodes[index];
+            state.life().role = status.member.unwrap_or_default().role;
+            if status.peers.unwrap_or_default().listed as usize + 1 >= scenario().members {
+                state.life().met_all_at.get_or_insert(os::now());
+            }
         }
         if world().nodes[index].life().unready != unready {
             trace(unready.as_ref().map_or("ready".into(), |why| format!("not ready: {why}")));

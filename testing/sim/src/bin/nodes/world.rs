@@ -54,6 +54,8 @@ pub struct Life {
     pub unready: Option<String>,
     /// What its status calls it, as of the last look.
     pub role: String,
+    /// When it first knew of every member.
+    pub met_all_at: Option<Duration>,
     /// The number of the last event that is in [`Holdings`].
     pub seen_seq: u64,
     pub must_stop: bool,
@@ -144,6 +146,22 @@ impl World {
         let holders = self.sources_of(node).into_iter().filter(holds).count();
         let members = scenario.members + usize::from(scenario.liar().is_some());
         if scenario.joins_by_entrypoint { 8 * holders > 3 * members } else { 3 * holders > members }
+    }
+
+    /// Open bug 13004: whether the node's member has lost its disk along with another, and had yet to learn of every
+    /// member at that time. Without a list, it can't tell the rest from validators that run no node.
+    pub fn may_miss_members(&self, node: usize, time: Duration) -> bool {
+        let scenario = scenario();
+        let has_lost_disk = |&it: &usize| scenario.faults.iter().any(|fault| fault.has_wiped(it));
+        let has_met_all = |it: usize| {
+            let mut lives = self.nodes[it].lives.iter();
+            let met_at = lives.rfind(|life| life.began <= time).and_then(|life| life.met_all_at);
+            met_at.is_some_and(|at| at <= time)
+        };
+        let members = if self.places.contains(&node) { vec![node] } else { self.sources_of(node) };
+        scenario.joins_by_entrypoint
+            && self.places.iter().copied().filter(has_lost_disk).count() > 1
+            && members.iter().any(|it| has_lost_disk(it) && !has_met_all(*it))
     }
 
     /// The nodes that this one asks for blocks.

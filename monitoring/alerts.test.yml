@@ -206,6 +206,26 @@ tests:
           - {labels: '{alertname="KeelwayDutyUndone", instance="DutyUndone"}', value: 1}
           - {labels: '{alertname="KeelwayMuchRepair", instance="MuchRepair"}', value: 1}
 
+  - name: the rules about slots count a round's seats
+    interval: 15s
+    input_series:
+      - {series: 'keelway_proposers{instance="sound"}', values: 16x80}
+      - {series: 'keelway_slot_pace_seconds{instance="sound"}', values: 0.4x80}
+      - {series: 'keelway_blocks_total{instance="sound"}', values: 0+600x80}
+      - {series: 'keelway_lag_slots{instance="sound"}', values: -15x80}
+      - {series: 'keelway_abandoned_slots_total{instance="sound", reason="expired"}', values: 0+10x80}
+      - {series: 'keelway_proposers{instance="late"}', values: 16x80}
+      - {series: 'keelway_slot_pace_seconds{instance="late"}', values: 0.4x80}
+      - {series: 'keelway_blocks_total{instance="late"}', values: 0+600x80}
+      - {series: 'keelway_lag_slots{instance="late"}', values: 200x80}
+      - {series: 'keelway_abandoned_slots_total{instance="late", reason="expired"}', values: 0+40x80}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KeelwayLagging", instance="late"}', value: 1}
+          - {labels: '{alertname="KeelwaySlotsExpiring", instance="late"}', value: 1}
+
   - name: the rules about slots go by their pace
     interval: 15s
     input_series:

@@ -103,10 +103,15 @@ groups:
         annotations:
           summary: A program that read blocks within the last hour has no subscription now.
 
-      # Two absent leaders in a row cause a lag of up to 10 slots, however long those are.
+      # Two absent leaders in a row cause a lag of up to 10 rounds, however long those are.
+      # A node of 0.7.0 has no `keelway_proposers`, and one seat, which the power of 0 gives.
       - alert: KeelwayLagging
         expr: >-
-          (abs(keelway_lag_slots) > 10 unless abs(keelway_lag_slots) * keelway_slot_pace_seconds <= 4)
+          (
+            abs(keelway_lag_slots) > 10
+            unless abs(keelway_lag_slots) / keelway_proposers <= 10
+            unless abs(keelway_lag_slots) / (keelway_proposers or keelway_slot_pace_seconds ^ 0) * keelway_slot_pace_seconds <= 4
+          )
           and (irate(keelway_blocks_total[3m]) > 0 or rate(keelway_blocks_total[20s]) > 0)
         for: 5m
         labels: {severity: warn}
@@ -153,7 +158,7 @@ groups:
       - alert: KeelwaySlotsExpiring
         expr: >-
           increase(keelway_abandoned_slots_total{reason="expired"}[10m])
-          > ignoring (reason) group_left () (0.05 * 600 / keelway_slot_pace_seconds)
+          > ignoring (reason) group_left () (0.05 * 600 * (keelway_proposers or keelway_slot_pace_seconds ^ 0) / keelway_slot_pace_seconds)
         labels: {severity: warn}
         annotations:
           summary: Over 5% of slots began but never completed. See `keelway slot N`.

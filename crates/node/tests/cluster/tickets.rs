@@ -82,6 +82,8 @@ async fn a_listed_member_honours_tickets_after_a_restart_before_it_meets_any_pee
 async fn a_member_that_goes_back_to_0_6_gets_probes_of_64_bytes_and_soon_no_tickets() {
     let mut rig = Rig::running(2).await;
     rig.until_all_know(2).await;
+    // A probe that was answered before the records had met stops the tickets until one comes back.
+    until("the leader has had a ticket", || rig.flood(0).ticketed_packets > 0).await;
     rig.gets_tickets(1, TIP - 100).await;
     rig.stop(1);
     let (old, mut buffer) = (UdpSocket::bind(rig.address(1)).unwrap(), [0; 1500]);

@@ -1,6 +1,6 @@
 # 10460: a node with a fast clock stays ready, and leads slots before their time
 
-Status: open
+Status: fixed
 
 **Promise.** The contract says that no node is ready "while it knows that it refuses the chain's blocks". It also says that a clock that jumps and comes back does no lasting harm.
 
@@ -20,4 +20,8 @@ No byte was wrong. Once the clock was right again, the node got the blocks that 
 
 **Cause.** Only the command `status` infers a wrong clock, from the counts of refused packets. The node's own verdict (`crates/node/src/monitor/status.rs`) asks whether its peers are ahead of it, and never whether they are behind. `MayLead` goes by that verdict and the node's own tip.
 
-**A fix, not tried.** Compare tips both ways: a node whose tip comes from its clock is unready while most of its peers' stake is far behind it. Refused packets are no safe evidence, since anyone can send old ones again, and so a standalone node could only warn.
+**Fix.** Two rules, which [one design](../members-compare-their-chains.md) describes. A node is unready while leaders of over a third of the slots sign ever newer slots on either side of its window, and beyond its log. `MayLead` says no while most other members report moving tips that are over 4 s behind its own.
+
+**Tests.** `ready_with_a_wrong_clock.py`, with 90 s and with 30 s. The rules' own tests are in `crates/sequencer/src/tracker/outside.rs` and `crates/node/src/chain/agreement/tests.rs`.
+
+**Cost.** Packets that are too new now join the paced signature checks that old ones get. On a new log and a quiet chain, replayed packets make a node unready while they last. A standalone node whose clock is less than a window fast can't know that, and still leads early.

@@ -9,6 +9,7 @@
 
 mod epoch;
 mod file;
+mod learned;
 mod room;
 mod store;
 mod votes;

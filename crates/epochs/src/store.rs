@@ -11,6 +11,7 @@ use keelway_proto::SetEpochRequest;
 use keelway_types::{Parameter, SlotTiming, Steps};
 
 use crate::file::{self, Content};
+use crate::learned;
 use crate::room::{self, Room};
 use crate::{EPOCH_FOLDER, Epoch, Source, Votes};
 
@@ -25,6 +26,8 @@ pub struct Epochs {
     epochs: Vec<Epoch>,
     /// Those of dropped upstreams, by their files' numbers.
     revoked: BTreeMap<u32, Epoch>,
+    /// By [`Parameter`]: the changes that the node had lost, and has taken from its peers.
+    learned: [Steps; 2],
     /// What is wrong with each file that can't be used, by its name.
     faults: BTreeMap<String, String>,
     /// Those of other chains, and 0.7.0's `.trial` copies. They go when the next epoch is stored.
@@ -71,7 +74,7 @@ impl Epochs {
         let listed = disk.list(&mut |name| {
             all.obsolete_files.extend(name.ends_with(".trial").then(|| name.to_owned()));
             names.extend(
-                [".host", ".rpc", ".upstream", REVOKED]
+                [".host", ".rpc", ".upstream", REVOKED, learned::FILE_NAME]
                     .iter()
                     .any(|it| name.ends_with(it))
                     .then(|| name.to_owned()),
@@ -91,6 +94,9 @@ impl Epochs {
         let content = file::read(disk, name)?;
         if content.chain_version != u32::from(self.chain_version) {
             self.obsolete_files.push(name.into());
+            return Ok(());
+        } else if name == learned::FILE_NAME {
+            self.learned = learned::changes_in(content)?;
             return Ok(());
         }
         let epoch = Epoch::check(&content).map_err(io::Error::other)?;
@@ -197,13 +203,36 @@ impl Epochs {
     /// The settings' slot lengths and seats with the epochs' changes. Where both change the same value at one
     /// slot, the settings win.
     pub fn timing(&self, settings: &SlotTiming) -> SlotTiming {
+        self.timing_with(&self.learned, settings)
+    }
+
+    /// The same with these [learned](Self::learned) changes, over which the settings' and the epochs' win.
+    pub fn timing_with(&self, learned: &[Steps; 2], settings: &SlotTiming) -> SlotTiming {
         timing_of(|parameter| {
             let set = || settings.stated(parameter).clone().into_iter();
             let own = self.iter().flat_map(|epoch| {
                 epoch.inherited[parameter as usize].clone().into_iter().chain(epoch.step(parameter))
             });
-            set().take(1).chain(own).chain(set().skip(1)).collect()
+            let learned = learned[parameter as usize].clone();
+            set().take(1).chain(learned).chain(own).chain(set().skip(1)).collect()
         })
+    }
+
+    /// The changes of slot length and seats that the node had lost, and has taken from its peers.
+    pub fn learned(&self) -> &[Steps; 2] {
+        &self.learned
+    }
+
+    /// Puts other such changes in force. Their values must be valid.
+    pub fn set_learned(&mut self, changes: [Steps; 2]) {
+        self.learned = changes;
+        self.faults.remove(learned::FILE_NAME);
+        self.obsolete_files.retain(|name| name != learned::FILE_NAME);
+    }
+
+    /// Makes those changes durable in the epochs' folder.
+    pub fn store_learned(&self, disk: &dyn Disk) -> io::Result<()> {
+        learned::write(disk, self.chain_version, &self.learned)
     }
 
     /// An upstream's lengths and seats, without its changes in epochs for which the host has stated that value.

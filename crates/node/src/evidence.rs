@@ -44,6 +44,8 @@ pub struct Partners {
     pub heard_at: Option<Instant>,
     /// `None` until they have listed their blocks after the last start or silence.
     pub lists: Option<Lists>,
+    /// One of them is ready and keeps up.
+    pub has_source: bool,
 }
 
 impl Default for Readiness {
@@ -79,7 +81,9 @@ struct Evidence {
     reported: Readiness,
     /// It can log, and its folder is its own.
     health: Result<(), String>,
-    /// It has a tip and its leader, and nothing contradicts them.
+    /// Most other members don't contradict its seats, slot length or leaders.
+    agreement: Result<(), String>,
+    /// It has a tip and its leader, and the chain's packets don't contradict them.
     chain: Result<(), String>,
     /// It has been given any leaders at all.
     leaders: Result<(), String>,
@@ -105,19 +109,24 @@ pub struct Verdict {
     pub lists: Result<Option<Lists>, String>,
     /// A key may lead through it, on the parent that follows from those.
     pub leads: Result<(), String>,
+    /// A peer would have the blocks that it missed in a restart.
+    pub has_source: bool,
 }
 
 impl Evidence {
     fn judge(self) -> Verdict {
-        let Self { reported, health, chain, leaders, tip, takes_blocks, place, now } = self;
+        let Self { reported, health, agreement, chain, leaders, tip, takes_blocks, place, now } =
+            self;
         let serves = reported.may_serve();
         let Readiness { peers, lag, is_observer, partners, .. } = reported;
-        let ready = (health.and(serves.clone()).and(peers.clone()))
+        let has_source = partners.as_ref().is_some_and(|it| it.has_source);
+        // A node with other leaders than its peers can't catch up, so that cause comes first.
+        let ready = (health.and(agreement).and(serves.clone()).and(peers.clone()))
             .and(lag.map_or(Ok(()), Err))
             .and(chain)
             .and(takes_blocks);
         let lists = peers.and_then(|()| {
-            let Some(Partners { name, heard_at, lists }) = partners else { return Ok(None) };
+            let Some(Partners { name, heard_at, lists, .. }) = partners else { return Ok(None) };
             if heard_at.is_none_or(|at| now >= at + ANSWER_LASTS) {
                 return Err(
                     "no peer has answered for 2 s, so the node may lack the newest block".into()
@@ -134,7 +143,7 @@ impl Evidence {
             }
             _ => tip.and(lists.as_ref().map(drop).map_err(String::clone)),
         };
-        Verdict { denies: serves.clone().and(leaders), serves, ready, lists, leads }
+        Verdict { denies: serves.clone().and(leaders), serves, ready, lists, leads, has_source }
     }
 }
 
@@ -146,9 +155,10 @@ impl Core {
         let evidence = Evidence {
             reported,
             health: health(self).and_then(|()| self.folder.verdict()),
+            agreement: self.peers_chain_verdict(),
             chain: self.chain_verdict(),
             leaders: self.require_leaders(),
-            tip: Ok(()),
+            tip: self.tip_verdict(),
             takes_blocks: crate::cluster::takes_hosts_blocks(self),
             place: directory.map(|it| (it.role(), it.repair_name())),
             now: Instant::now(),

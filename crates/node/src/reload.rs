@@ -213,6 +213,9 @@ impl NodeHandle {
         let keeps_peers = old.joins_like(new);
         let mut need_restart = old.differences(new);
         need_restart.retain(|name| name != "slot-ms" && name != "proposers");
+        let is_default = |name: &String| [old, new].iter().all(|it| it.has_scaled_default(name));
+        let defaults = Vec::from_iter(need_restart.extract_if(.., |name| is_default(name)));
+        need_restart.extend(defaults.iter().map(|name| format!("the default of {name}")));
         if reloads.source.is_some() && !self.reload_timing(new) {
             let name = if old.proposers == new.proposers { "slot-ms" } else { "proposers" };
             need_restart.push(name.into());

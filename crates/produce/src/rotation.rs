@@ -95,6 +95,21 @@ impl Rotation {
         Self { epochs_ahead: epochs.max(EPOCHS_AHEAD), ..self }
     }
 
+    /// The slot at which the rotation ends for good: the first for which `others` name another leader. Otherwise a
+    /// retired key would lead again once they ran out. An end that was `noted` earlier still counts, since the
+    /// leaders that began there may have been deleted, unless all other leaders have been taken back.
+    pub fn end_before(&self, others: &Schedule, noted: Option<u64>) -> Option<u64> {
+        let own = |slot| &self.keys[self.cycle[(slot % self.cycle.len() as u64) as usize] as usize];
+        let (first, _) = others.iter().find(|&(slot, leader)| leader != own(slot))?;
+        Some(first.min(noted.unwrap_or(first)))
+    }
+
+    /// The `rotated` leaders before the slot `end`, with the `others` over them.
+    pub fn overruled(rotated: &Schedule, end: Option<u64>, others: &Schedule) -> Schedule {
+        let ended = end.map(|end| rotated.since(end)).unwrap_or_default();
+        rotated.without(&ended).corrected_by(others)
+    }
+
     /// The leaders around `tip`, unless `known` has them all. What it has of them is shared, not made again.
     pub fn around(&self, tip: u64, known: &Schedule) -> Option<Schedule> {
         const EPOCH: u64 = Schedule::SLOTS_PER_EPOCH;

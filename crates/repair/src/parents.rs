@@ -7,14 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keelway_fragment::Root;
+use keelway_peers::Holding;
 use keelway_peers::checked::Offers;
 use keelway_signature::PublicKey;
 
 use super::contact::Contact;
 use super::lists::Members;
-use super::partner::{Kind, OpenPoll, PATIENCE, Partner};
+use super::partner::{Kind, OpenPoll, PATIENCE, Partner, Source};
 use super::poll::{PARTNERS, PICK_PAUSE};
-use super::{Action, Leaders, Repairer, View};
+use super::{Action, Lag, Leaders, Repairer, View};
 
 /// Once one partner has listed, the others have this long.
 const STRAGGLERS_TIME: Duration = Duration::from_secs(1);
@@ -25,6 +26,8 @@ const REPORT_PERIOD: Duration = Duration::from_millis(400);
 /// A partner that is replaced while it offers blocks may be honest, and this node too slow. So its list
 /// counts for this long, unless other partners take its place.
 const LIST_OUTLASTS: Duration = Duration::from_secs(10);
+/// A partner that has nothing as new as a block of this age does not keep up.
+const MOST_BEHIND: Duration = Duration::from_secs(4);
 /// Of each seat, so many of a partner's blocks are kept up to the tip, and as many beyond it.
 const KEPT_PER_SEAT: usize = 2;
 
@@ -39,6 +42,8 @@ pub struct PeersBlocks {
     pub named: Vec<(u128, Vec<(u64, Root)>)>,
     /// Enough members to start a cluster have listed no block below this slot, or the operator stands in for them.
     pub empty_below: u64,
+    /// A partner is ready and keeps up, so it would have the blocks that the node missed in a restart.
+    pub has_source: bool,
 }
 
 #[derive(Debug)]
@@ -46,6 +51,8 @@ struct List {
     /// When its last answer that covered the whole window was asked for.
     asked_at: Duration,
     blocks: BTreeMap<u64, Root>,
+    /// Its maker is ready, or is of an earlier release and does not say.
+    is_ready: bool,
     /// When its maker was replaced.
     left_at: Option<Duration>,
 }
@@ -96,8 +103,9 @@ impl Parents {
         } else if heads.is_some() || partner.polled_at == Some(poll.sent_at) {
             let lowest = blocks.clone().map(|(slot, _)| slot).min().unwrap_or(u64::MAX);
             self.lowest.insert(peer, Some((poll.sent_at, lowest)));
-            self.lists
-                .insert(peer, List { asked_at: poll.sent_at, blocks: [].into(), left_at: None });
+            let is_ready = heads.is_none() || matches!(partner.source, Source::CaughtUp { .. });
+            let (asked_at, blocks) = (poll.sent_at, [].into());
+            self.lists.insert(peer, List { asked_at, blocks, is_ready, left_at: None });
         }
         let Some(List { blocks: kept, .. }) = self.lists.get_mut(&peer) else { return };
         kept.retain(|slot, _| !(poll.first_slot..poll.slots.end).contains(slot));
@@ -183,10 +191,25 @@ impl Repairer {
         });
         parents.report.named = named.collect();
         parents.report.heard_at = self.contact.answered_at;
+        self.parents.report.has_source = self.has_source(view);
         if self.catch_up.is_none() {
             self.parents.report.empty_below = self.empty_below(view, &members);
             self.ask_for_lists(view, now, out);
         }
+    }
+
+    fn has_source(&self, view: &View) -> bool {
+        let old = view.slots.range(..view.slot_before_tip(MOST_BEHIND));
+        let is_block = |held: &Holding| held.id.is_some() && !held.is_conflicted();
+        let due = old.rev().find(|(_, it)| is_block(&it.holding)).map_or(0, |(&slot, _)| slot);
+        let keeps_up = |partner: &Partner| {
+            self.parents.lists.get(&partner.identity).is_some_and(|list| {
+                let named = list.blocks.keys().next_back().copied().unwrap_or(0);
+                list.is_ready && partner.is_serving && partner.newest_block.max(named) >= due
+            })
+        };
+        !matches!(self.lag, Some(Lag::CutOff(_) | Lag::PrimaryUnready))
+            && self.partners.iter().any(keeps_up)
     }
 
     /// A ready peer may have a new log too, so a few empty lists don't show that the chain is new.

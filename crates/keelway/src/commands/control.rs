@@ -3,11 +3,15 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
-use keelway_client::{Error, Refusal};
+use keelway_client::{Client, Error, Refusal};
 use keelway_fragment::Keypair;
 
-use super::node::NodeArgs;
+use super::node::{NodeArgs, unless_frozen, within};
+
+/// A node that runs may still hang on a file, as on a network mount.
+const TIME_LIMIT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct ReloadArgs {
@@ -29,7 +33,7 @@ pub struct SetIdentityArgs {
 
 pub fn reload(args: ReloadArgs) -> anyhow::Result<ExitCode> {
     let client = args.node.client()?;
-    report(async {
+    report(&client, async {
         let reply = client.reload().await?;
         let last_slot = reply.schedule.unwrap_or_default().last_slot;
         let mut text = format!("reloaded: leaders up to slot {last_slot}, {} peers", reply.peers);
@@ -49,7 +53,7 @@ pub fn reload(args: ReloadArgs) -> anyhow::Result<ExitCode> {
 
 pub fn set_identity(args: SetIdentityArgs) -> anyhow::Result<ExitCode> {
     let (keypair, client) = (Keypair::read(&args.keypair)?, args.node.client()?);
-    report(async {
+    report(&client, async {
         let role = match args.force {
             true => client.force_identity(keypair.seed()).await?.role,
             false => client.set_identity(keypair.seed()).await?.role,
@@ -58,9 +62,18 @@ pub fn set_identity(args: SetIdentityArgs) -> anyhow::Result<ExitCode> {
     })
 }
 
-fn report(call: impl Future<Output = Result<String, Error>>) -> anyhow::Result<ExitCode> {
+fn report(
+    client: &Client,
+    call: impl Future<Output = Result<String, Error>>,
+) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    match runtime.block_on(call) {
+    match runtime.block_on(within(TIME_LIMIT, unless_frozen(client, call))) {
+        Err(error @ Error::Disconnected(_)) => {
+            super::warn(format_args!(
+                "{error}. The change may still take effect; see `keelway status`"
+            ));
+            Ok(ExitCode::FAILURE)
+        }
         Err(Error::Refused(Refusal::Invalid(why))) => {
             super::warn(format_args!("the node changed nothing: {why}"));
             Ok(ExitCode::FAILURE)

@@ -10,7 +10,7 @@ use keelway_client::proto::AlpenglowFields;
 use keelway_client::{Error, Event, FetchedBlock, Kind, Printer, Refusal, Style};
 use sha2::{Digest, Sha256};
 
-use super::node::NodeArgs;
+use super::node::{NodeArgs, unless_frozen};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,7 +35,9 @@ pub fn parse_id(text: &str) -> Result<[u8; 32], &'static str> {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let fetched = match runtime.block_on(args.node.client()?.fetch_block(args.slot, args.id)) {
+    let client = args.node.client()?;
+    let fetch = unless_frozen(&client, client.fetch_block(args.slot, args.id));
+    let fetched = match runtime.block_on(fetch) {
         Err(Error::Refused(Refusal::NotFound(why))) => {
             super::warn(why);
             return Ok(ExitCode::FAILURE);

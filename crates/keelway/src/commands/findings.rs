@@ -71,6 +71,15 @@ impl fmt::Display for Finding {
     }
 }
 
+pub const HALT_FIX: &str = "unless another node has a newer block, stop every node and raise genesis-unix-ms by the length of the halt, or have the host set an earlier tip";
+
+/// Why no key can lead on a chain whose newest block is of this slot.
+pub fn halt(slot: u64) -> String {
+    format!(
+        "the newest block is in slot {slot}, and no block can name a parent that is over 65,535 slots back"
+    )
+}
+
 /// Whether the schedule covers the slot `tip`, and for how long.
 pub fn schedule(schedule: &ScheduleStatus, tip: u64, timing: &SlotTiming) -> Finding {
     let ScheduleStatus { first_slot, last_slot, slots_left } = *schedule;

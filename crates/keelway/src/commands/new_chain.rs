@@ -32,6 +32,10 @@ const NOT_GIVEN: [&str; 9] = [
     "advertise",
 ];
 
+/// Each names a port or a file that only one node can have.
+const ONE_TO_A_MACHINE: [&str; 5] =
+    ["api-listen", "api-socket", "entries-listen", "peer-listen", "solana-gossip"];
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -87,14 +91,23 @@ pub fn run(
         .filter_map(|(it, new)| it.key.or(new.as_ref().map(Keypair::public)));
     let rotation =
         Vec::from_iter(keys.zip(&members).map(|(key, it)| StakedKey { key, stake: it.stake }));
-    let peers = rotation
-        .iter()
-        .zip(&members)
-        .map(|(it, member)| Peer::new(it.key, member.address, it.stake));
-    let peers = PeerList::new(peers.collect())?;
-    ensure!(rotation.iter().any(|it| it.stake > 0), "at least one member needs stake");
     let shared = Settings { rotation, ..shared_settings(&settings)? };
+    let peers = shared.rotation.iter().zip(&members).map(|(it, member)| Peer {
+        upload: shared.upload,
+        ..Peer::new(it.key, member.address, it.stake)
+    });
+    let peers = PeerList::new(peers.collect())?;
+    ensure!(members.iter().any(|it| it.stake > 0), "at least one member needs stake");
     shared.validate()?;
+    let metrics = metrics_of_each(&members, shared.metrics)?;
+    if members.iter().filter(|it| it.address.ip().is_loopback()).count() > 1 {
+        for name in ONE_TO_A_MACHINE {
+            ensure!(
+                !settings.is_given(name),
+                "members on one machine can't share `{name}`; set it in each one's config"
+            );
+        }
+    }
     ensure!(
         folder.read_dir().map_or(true, |mut entries| entries.next().is_none()),
         "{} is not empty; name another folder",
@@ -110,12 +123,14 @@ pub fn run(
             _ if has_ipv6 => Ipv6Addr::UNSPECIFIED.into(),
             _ => shared.listen.ip(),
         };
-        let settings = Settings { listen: (ip, address.port()).into(), ..shared.clone() };
+        let (listen, metrics) = ((ip, address.port()).into(), metrics[place]);
+        let settings = Settings { listen, metrics, ..shared.clone() };
         let own = folder.join((place + 1).to_string());
         write_member(&own, &settings, &peers, new_key.as_ref())
             .with_context(|| format!("folder {}", own.display()))?;
         let StakedKey { key, stake } = shared.rotation[place];
-        report += &format!("  {}  {key:44}  {address}  stake {stake}\n", own.display());
+        report += &format!("  {}  {key:44}  {address}  stake {stake}", own.display());
+        report += &metrics.map_or("\n".into(), |at| format!("  metrics {at}\n"));
     }
     report += "\nCopy each folder to its member's machine, and open its port for UDP and TCP.\n";
     if new_keys.iter().any(Option::is_none) {
@@ -133,6 +148,22 @@ pub fn run(
          keelway submit FILE --next --identity {key} --config {config}"
     )?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Members on loopback share a machine, so each takes the port after the last one's.
+fn metrics_of_each(
+    members: &[Member],
+    given: Option<SocketAddr>,
+) -> anyhow::Result<Vec<Option<SocketAddr>>> {
+    let mut ports = given.map_or(0, |it| it.port())..=u16::MAX;
+    let of_member = |member: &Member| match given {
+        Some(given) if given.port() > 0 && member.address.ip().is_loopback() => {
+            let port = ports.next().context("`metrics` leaves too few ports for the members")?;
+            Ok(Some((given.ip(), port).into()))
+        }
+        given => Ok(given),
+    };
+    members.iter().map(of_member).collect()
 }
 
 /// The chain starts now. A random version keeps its blocks apart from those of an earlier try with the same keys.

@@ -1,9 +1,47 @@
 //! The flags that name a running node, for the commands that use its API.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use keelway_client::{Client, Token};
+use keelway_client::{Client, Error, Token};
 use keelway_node::Settings;
+use tokio::time::{sleep, timeout};
+
+/// A node that gives no status for this long counts as frozen. It may be busy sending the call's own answer.
+const FROZEN_AFTER: Duration = Duration::from_secs(15);
+const WATCH_GAP: Duration = Duration::from_secs(1);
+
+/// Makes a call that must be answered within the `limit`.
+pub async fn within<T>(
+    limit: Duration,
+    call: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    timeout(limit, call).await.unwrap_or_else(|_| Err(no_answer(limit)))
+}
+
+/// Makes a call that may rightly take long, for as long as the node shows that it runs.
+pub async fn unless_frozen<T>(
+    client: &Client,
+    call: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    let watch = async {
+        sleep(WATCH_GAP).await;
+        while timeout(FROZEN_AFTER, client.status()).await.is_ok() {
+            sleep(WATCH_GAP).await;
+        }
+    };
+    tokio::select! {
+        outcome = call => outcome,
+        () = watch => Err(no_answer(FROZEN_AFTER)),
+    }
+}
+
+fn no_answer(time: Duration) -> Error {
+    let seconds = time.as_secs();
+    Error::Disconnected(format!(
+        "it does not answer after {seconds} s; it or its disk may be frozen"
+    ))
+}
 
 /// Which node to talk to.
 #[derive(clap::Args)]

@@ -43,7 +43,7 @@ pub struct Args {
     // It keeps a node ready on a halted chain whose other members lie. It is off because a stuck tip looks
     // the same, and is far likelier; turn it on only if you know that the chain has halted. See
     // journal/unready-when-unsure.md.
-    /// Stay ready while the tip stands still, even if most of the other members' stake is ahead. Use it only if the chain has halted
+    /// Stay ready even if most of the other members' stake is ahead of a tip that stands still, or leaders sign slots outside the window. Use it only if the tip is right
     #[arg(long)]
     trust_own_tip: bool,
     /// The format of the messages on standard error

@@ -14,6 +14,7 @@ use keelway_client::proto::{BlockName, MOST_BLOCK_BYTES};
 use keelway_client::{Client, Keypair, Leader, Parent, ProduceError, Refusal};
 use tokio::time::{sleep, timeout};
 
+use super::findings::{HALT_FIX, halt};
 use super::node::NodeArgs;
 
 /// How often a wait says why it goes on.
@@ -71,21 +72,31 @@ async fn submit(args: Args) -> anyhow::Result<ExitCode> {
     // A key from a pipe can't be opened again.
     let takes_turns = args.next && args.identity.is_file();
     let _held = takes_turns.then(|| lock_key(&args.identity)).transpose()?;
-    let slot = match args.slot {
-        // A node that is not there is named at once, where producing would wait for it.
-        Some(slot) => tokio::select! {
-            status = node.status() => status.map(|_| slot)?,
+    let lead = async {
+        let slot = match args.slot {
+            // A node that is not there is named at once, where producing would wait for it.
+            Some(slot) => tokio::select! {
+                status = node.status() => status.map(|_| slot)?,
+                never = report_silence(&node, &waiting) => match never {},
+            },
+            None => tokio::select! {
+                Err(hopeless) = report_wait(&node, leader.clone(), &waiting) => return Err(hopeless),
+                turn = leader.next_turn() => turn?.slot,
+            },
+        };
+        let parent = args.parent.map_or(Parent::Newest, Parent::Block);
+        let outcome = tokio::select! {
+            outcome = leader.produce(slot, parent, block) => outcome,
             never = report_silence(&node, &waiting) => match never {},
-        },
-        None => tokio::select! {
-            Err(hopeless) = report_wait(&node, leader.clone(), &waiting) => return Err(hopeless),
-            turn = leader.next_turn() => turn?.slot,
-        },
+        };
+        anyhow::Ok((slot, outcome))
     };
-    let parent = args.parent.map_or(Parent::Newest, Parent::Block);
-    let outcome = tokio::select! {
-        outcome = leader.produce(slot, parent, block) => outcome,
-        never = report_silence(&node, &waiting) => match never {},
+    let (slot, outcome) = tokio::select! {
+        led = lead => led?,
+        newest = until_halted(&node, args.slot) => {
+            super::warn(format_args!("{}; {HALT_FIX}", halt(newest)));
+            return Ok(ExitCode::FAILURE);
+        }
     };
     let id = match outcome {
         Ok(id) => hex::encode(id),
@@ -155,6 +166,21 @@ async fn report_wait(node: &Client, leader: Leader, waiting: &Waiting) -> anyhow
     loop {
         sleep(REPORT_GAP).await;
         waiting.say(cause().await?);
+    }
+}
+
+/// Resolves to the slot of the chain's newest block, once that is too old to be a parent. The node would go on
+/// asking the caller to wait.
+async fn until_halted(node: &Client, slot: Option<u64>) -> u64 {
+    let is_too_old =
+        |newest: &u64| slot.is_none_or(|it| it.saturating_sub(*newest) > u16::MAX.into());
+    loop {
+        sleep(REPORT_GAP).await;
+        let status = timeout(REPORT_GAP, node.status()).await;
+        if let Some(newest) = status.ok().and_then(|it| it.ok()?.halted_at_slot).filter(is_too_old)
+        {
+            return newest;
+        }
     }
 }
 

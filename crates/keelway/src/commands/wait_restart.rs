@@ -7,7 +7,7 @@ use keelway_client::proto::RestartGap;
 use keelway_client::{Client, NodeStatus};
 use keelway_node::paced_timing;
 
-use super::node::NodeArgs;
+use super::node::{NodeArgs, within};
 use super::units::span;
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -37,8 +37,7 @@ pub fn run(Args { node, best }: Args) -> anyhow::Result<ExitCode> {
 async fn wait(client: &Client, takes_short_gap: bool) -> anyhow::Result<Result<String, String>> {
     let mut awaited: Option<RestartGap> = None;
     loop {
-        let status = tokio::time::timeout(ANSWER_TIME_LIMIT, client.status()).await;
-        let status = status.map_err(|_| anyhow::anyhow!("the node does not answer"))??;
+        let status = within(ANSWER_TIME_LIMIT, client.status()).await?;
         let tip = status.window.unwrap_or_default().tip;
         if status.restart_risk.is_empty() {
             return Ok(Ok("safe to restart now".into()));

@@ -10,7 +10,7 @@ use keelway_epochs::{Addition, EPOCH_FOLDER, Epoch, Epochs, Refused, Room, Sourc
 use keelway_fragment::Schedule;
 use keelway_log::{LogError, RealDisk, WriteError};
 use keelway_pool::Queue;
-use keelway_types::SlotTiming;
+use keelway_types::{SlotTiming, Steps};
 use parking_lot::MutexGuard;
 
 use crate::NodeHandle;
@@ -46,7 +46,7 @@ impl Core {
         self.layers.lock().epochs.clone()
     }
 
-    fn epochs_and_timing(&self) -> (Arc<Epochs>, SlotTiming) {
+    pub fn epochs_and_timing(&self) -> (Arc<Epochs>, SlotTiming) {
         let layers = self.layers.lock();
         (layers.epochs.clone(), layers.timing_over_epochs())
     }
@@ -72,11 +72,12 @@ impl Core {
     pub fn set_filed_schedule(&self, filed: Schedule) {
         let mut layers = self.layers.lock();
         layers.filed = filed;
-        self.apply_leaders(&layers);
+        self.apply_leaders(&mut layers);
     }
 
     /// The lock of the `layers` keeps the changes in order.
-    pub fn apply_leaders(&self, layers: &Layers) {
+    pub fn apply_leaders(&self, layers: &mut Layers) {
+        layers.find_rotation_end();
         let [of_log, schedule] = [layers.schedule_of_log(), layers.schedule()].map(Arc::new);
         // First, since the ledger must know a leader before a worker reports its sets.
         *self.schedule_of_log.lock() = of_log;
@@ -144,6 +145,28 @@ impl NodeHandle {
         .await
     }
 
+    /// Puts changes from peers in force at once, and stores them in the background.
+    pub(crate) fn take_learned(&self, changes: [Steps; 2]) {
+        let [slot_ms, proposers] = &changes;
+        tracing::warn!(?slot_ms, ?proposers, "took earlier changes from most other members");
+        let mut layers = self.core.layers.lock();
+        Arc::make_mut(&mut layers.epochs).set_learned(changes);
+        self.apply_timing(layers);
+        self.core.cover_window();
+        self.core.tick_soon();
+        let store = |node: &Self| {
+            let (mut folder, epochs) = (node.lock_epoch_folder()?, node.core.epochs());
+            let stored = node.in_epoch_folder(&mut folder, |disk| epochs.store_learned(disk));
+            stored.map_err(|error| Refusal::NotStored(error.to_string()))
+        };
+        let node = self.clone();
+        tokio::spawn(async move {
+            while let Err(Refusal::NotStored(_)) = node.in_turn(store).await {
+                tokio::time::sleep(STORE_WAIT).await;
+            }
+        });
+    }
+
     async fn in_turn<T: Send + 'static>(
         &self,
         add: impl FnOnce(&Self) -> Result<T, Refusal> + Send + 'static,
@@ -191,7 +214,7 @@ impl NodeHandle {
         folder: &mut Option<RealDisk>,
         source: Source,
         first_slot: u64,
-        addition: Addition,
+        mut addition: Addition,
     ) -> Result<(), Refusal> {
         let core = &self.core;
         let set_timing = core.layers.lock().set_timing.clone();
@@ -211,8 +234,11 @@ impl NodeHandle {
             })?;
 
         let mut layers = core.layers.lock();
+        if addition.after.learned() != layers.epochs.learned() {
+            addition.after.set_learned(layers.epochs.learned().clone());
+        }
         layers.epochs = Arc::new(addition.after);
-        core.apply_leaders(&layers);
+        core.apply_leaders(&mut layers);
         self.apply_timing(layers);
         tracing::info!(first_slot, from_host = source == Source::Host, "stored an epoch");
         Ok(())

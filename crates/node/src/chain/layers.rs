@@ -5,11 +5,13 @@ use std::sync::Arc;
 use keelway_epochs::{Epochs, Source};
 use keelway_fragment::Schedule;
 use keelway_log::RealDisk;
+use keelway_produce::Rotation;
 use keelway_types::SlotTiming;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::Settings;
+use crate::chain::notes::ChainNotes;
 use crate::observing::start::stored_timing;
 
 /// What the node's schedule and slot lengths are made of.
@@ -21,6 +23,10 @@ pub struct Layers {
     pub unfiled: Schedule,
     /// From the setting `rotation`. Any other source wins.
     pub rotated: Schedule,
+    rotation: Option<Arc<Rotation>>,
+    /// Where the other sources end that rotation, as of [`Self::find_rotation_end`].
+    pub rotation_end: Option<u64>,
+    pub notes: ChainNotes,
     /// As `timing_giver` gave them.
     pub set_timing: SlotTiming,
     pub timing_giver: TimingGiver,
@@ -54,14 +60,48 @@ impl Layers {
             true => (TimingGiver::Upstream, set_timing.clone()),
             false => (TimingGiver::Settings, stored_timing(settings).unwrap_or_default()),
         };
-        Self { filed, unfiled, rotated, set_timing, timing_giver, upstreams_timing, epochs }
+        Self {
+            filed,
+            unfiled,
+            rotated,
+            rotation: Rotation::new(&settings.rotation).map(Arc::new),
+            rotation_end: None,
+            notes: ChainNotes::in_data_dir(&settings.data_dir),
+            set_timing,
+            timing_giver,
+            upstreams_timing,
+            epochs,
+        }
+    }
+
+    /// With the leaders of the files that a start has read.
+    pub fn with_filed(self, filed: Schedule) -> Self {
+        let mut layers = Self { filed, ..self };
+        layers.find_rotation_end();
+        layers
+    }
+
+    /// Call it after each change of leaders.
+    pub fn find_rotation_end(&mut self) {
+        self.rotation_end = self.rotation_end_by(&self.given());
+    }
+
+    fn rotation_end_by(&self, given: &Schedule) -> Option<u64> {
+        self.rotation.as_ref()?.end_before(given, self.notes.rotation_end)
+    }
+
+    fn given(&self) -> Schedule {
+        self.unfiled.corrected_by(&self.epochs.leaders()).corrected_by(&self.filed)
+    }
+
+    /// The leaders that a start would have with these files.
+    pub fn schedule_at_start(&self, filed: &Schedule) -> Schedule {
+        let given = self.epochs.leaders().corrected_by(filed);
+        Rotation::overruled(&self.rotated, self.rotation_end_by(&given), &given)
     }
 
     pub fn schedule(&self) -> Schedule {
-        self.rotated
-            .corrected_by(&self.unfiled)
-            .corrected_by(&self.epochs.leaders())
-            .corrected_by(&self.filed)
+        Rotation::overruled(&self.rotated, self.rotation_end, &self.given())
     }
 
     /// What logged sets are held against.

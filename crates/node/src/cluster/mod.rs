@@ -40,6 +40,7 @@ pub use self::peering::{NO_TIP, NOT_JOINED, listen_on};
 use self::peering::{Peering, Run, Standing};
 use self::takeover::Receipt;
 pub use self::takeover::takeover_fault;
+use crate::chain::peers::Comparison;
 use crate::core::Core;
 use crate::leading::runs::runs;
 use crate::{NodeError, NodeHandle, Settings, SettingsSource, observing};
@@ -113,9 +114,13 @@ impl Cluster {
         Ok((cluster, run))
     }
 
-    /// Begins to follow upstreams, and to answer observers.
+    /// Begins to compare the chain with the members', to follow upstreams, and to answer observers.
     pub fn start_observing(&self, node: NodeHandle) {
         if let Some((peering, observing)) = &self.serving {
+            if self.member.is_some() {
+                let comparison = Comparison::new(node.clone());
+                peering.runtime.spawn(peering.service.greeter().compare_views(comparison));
+            }
             peering.runtime.spawn(observing.clone().run(node, peering.directory.clone()));
         }
     }

@@ -6,10 +6,11 @@ const MEMBER: Role = Role::Member { takeover: 0 };
 fn sound() -> Evidence {
     let now = Instant::now();
     let lists = Some(Lists { listed_at: now, named: [].into(), empty_below: 0 });
-    let partners = Some(Partners { name: NAME, heard_at: Some(now), lists });
+    let partners = Some(Partners { name: NAME, heard_at: Some(now), lists, has_source: true });
     Evidence {
         reported: Readiness { mark_is_logged: true, partners, ..Readiness::default() },
         health: Ok(()),
+        agreement: Ok(()),
         chain: Ok(()),
         leaders: Ok(()),
         tip: Ok(()),
@@ -25,7 +26,7 @@ fn bad() -> Result<(), String> {
 
 /// Whether the node serves, denies, is ready, has lists and leads.
 fn answers(evidence: Evidence) -> [bool; 5] {
-    let Verdict { serves, denies, ready, lists, leads } = evidence.judge();
+    let Verdict { serves, denies, ready, lists, leads, .. } = evidence.judge();
     [serves.is_ok(), denies.is_ok(), ready.is_ok(), lists.is_ok(), leads.is_ok()]
 }
 

@@ -50,7 +50,7 @@ impl Core {
         let mut layers = self.layers.lock();
         if let Some(rotated) = rotation.around(self.window().tip, &layers.rotated) {
             layers.rotated = rotated;
-            self.apply_leaders(&layers);
+            self.apply_leaders(&mut layers);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod chain;
 mod descent;
+pub mod halt;
 mod history;
 pub mod http;
 mod metrics;

@@ -9,6 +9,7 @@ use keelway_log::Stall;
 use keelway_types::Parameter;
 
 use crate::core::Core;
+use crate::evidence::Verdict;
 
 pub fn of(core: &Core) -> NodeStatus {
     let (now, counters, mut history) = (core.now(), core.counters(), core.history.lock().clone());
@@ -83,7 +84,7 @@ pub fn of(core: &Core) -> NodeStatus {
     }
 }
 
-/// Adds when the node leads next, and whether it may restart. `status` must have the cluster's part.
+/// Adds when the node leads next, whether it can, and whether it may restart. `status` must have the cluster's part.
 pub fn with_turn(core: &Core, mut status: NodeStatus, start_risk: Option<String>) -> NodeStatus {
     let is_spare = status.member.as_ref().is_some_and(|member| member.role == "spare");
     let key = status.identity.parse().ok().filter(|_| !is_spare);
@@ -94,14 +95,19 @@ pub fn with_turn(core: &Core, mut status: NodeStatus, start_risk: Option<String>
     let parents = chain.lock().parents(tip);
     let seats = core.window().seats;
     status.own_slots = key.map(|key| super::turn::own_slots(key, tip, &schedule, &parents, seats));
+    let Verdict { lists, has_source, .. } = core.verdict();
+    let earlier = core.history.lock().earlier_block_slot.filter(|_| status.ready);
+    status.halted_at_slot = earlier.zip(lists.ok()).and_then(|(earlier, lists)| {
+        super::halt::halted_at(tip, earlier.max(status.last_block_slot), lists.as_ref())
+    });
     let is_tip_known = core.tip.lock().is_tip_known();
     status.restart_risk = if let Some(risk) = start_risk {
         risk
     } else if !is_tip_known {
         "unknown: the host has set no tip".into()
     } else {
-        let risk = super::turn::restart_risk(&status, key, &schedule);
-        let key = key.filter(|_| risk.is_some());
+        let risk = super::turn::restart_risk(&status, key, &schedule, has_source);
+        let key = key.filter(|_| risk.is_some() && has_source);
         status.restart_gap = key.and_then(|key| super::turn::restart_gap(&status, key, &schedule));
         risk.unwrap_or_default()
     };

@@ -41,10 +41,12 @@ impl NextTurn {
 }
 
 /// Why a restart now could cost a block, if it could. `key` is the one that the node leads with.
+/// `has_source` is [`Verdict::has_source`](crate::evidence::Verdict::has_source).
 pub fn restart_risk(
     status: &NodeStatus,
     key: Option<PublicKey>,
     schedule: &Schedule,
+    has_source: bool,
 ) -> Option<String> {
     let tip = status.window.unwrap_or_default().tip;
     let leads = |slot: &u64| key.is_some() && schedule.leader(*slot) == key.as_ref();
@@ -54,9 +56,7 @@ pub fn restart_risk(
         Some(format!("it leads slot {slot} within two minutes"))
     } else if let Some(slot) = (timing.slot_before(tip, SPREAD_TIME)..tip).rfind(leads) {
         Some(format!("it has just led slot {slot}, and peers may still need its block"))
-    } else if status.peers.as_ref().is_none_or(|peers| peers.connected == 0)
-        && status.gossip.as_ref().is_none_or(|it| it.validators_answering == 0)
-    {
+    } else if !has_source && status.gossip.as_ref().is_none_or(|it| it.validators_answering == 0) {
         Some("no peer could give it the blocks that it would miss".into())
     } else if key.is_some() && schedule.slots_left(tip) < margin {
         Some("unknown: the schedule does not cover the next two minutes".into())
@@ -67,7 +67,6 @@ pub fn restart_risk(
 
 /// The first gap between the slots of `key` that is long enough for a restart, or else the longest.
 pub fn restart_gap(status: &NodeStatus, key: PublicKey, schedule: &Schedule) -> Option<RestartGap> {
-    status.peers.as_ref().filter(|peers| peers.connected > 0)?;
     let (tip, timing) = (status.window.unwrap_or_default().tip, paced_timing(status));
     let end =
         timing.slot_after(tip, LONGEST_WAIT).min(tip.saturating_add(schedule.slots_left(tip)));
@@ -82,11 +81,14 @@ pub fn restart_gap(status: &NodeStatus, key: PublicKey, schedule: &Schedule) -> 
             < RESTART_TIME;
         // A short gap spends only a quarter of itself on that.
         let wait = if is_short { spread.min((end_slot - last) / 4) } else { spread };
-        let first_slot = tip.max(last + 1 + wait);
-        (first_slot < end_slot).then_some(RestartGap { first_slot, end_slot, is_short })
+        // A round's slots run side by side, so a gap is made of whole rounds.
+        let first_slot = tip.max(timing.last_of_round(last + wait) + 1);
+        let length = timing.time_between(first_slot, end_slot);
+        let merit = if is_short { length } else { Duration::MAX };
+        (!length.is_zero()).then_some((merit, RestartGap { first_slot, end_slot, is_short }))
     });
     // Of equal gaps it takes the first.
-    gaps.rev().max_by_key(|it| if it.is_short { it.end_slot - it.first_slot } else { u64::MAX })
+    gaps.rev().max_by_key(|(merit, _)| *merit).map(|(_, gap)| gap)
 }
 
 /// `parents` has the parent's slot of each recent block.
@@ -117,7 +119,7 @@ pub fn paced_timing(status: &NodeStatus) -> SlotTiming {
 
 #[cfg(test)]
 mod tests {
-    use keelway_api::proto::{PeerStatus, Window};
+    use keelway_api::proto::Window;
 
     use super::*;
 
@@ -127,14 +129,16 @@ mod tests {
         let leader = |slot| (slot, if [1000, 3000].contains(&slot) { me } else { other });
         let (schedule, mut turn) =
             (Arc::new(Schedule::from_leaders((0..4000).map(leader))), NextTurn::default());
-        let mut at = |tip, connected| {
+        let mut at = |tip, sources| {
             let status = NodeStatus {
                 window: Some(Window { tip, ..Window::default() }),
-                peers: Some(PeerStatus { connected, ..PeerStatus::default() }),
                 next_own_slot: turn.of(me, tip, &schedule),
                 ..NodeStatus::default()
             };
-            (status.next_own_slot, restart_risk(&status, Some(me), &schedule).is_none())
+            (
+                status.next_own_slot,
+                restart_risk(&status, Some(me), &schedule, sources > 0).is_none(),
+            )
         };
         assert_eq!(at(10, 3), (Some(1000), true));
         assert_eq!(at(10, 0), (Some(1000), false));
@@ -152,7 +156,6 @@ mod tests {
             let leaders = (0..9000).map(|slot| (slot, if leads(slot) { me } else { other }));
             let status = NodeStatus {
                 window: Some(Window { tip, ..Window::default() }),
-                peers: Some(PeerStatus { connected: 1, ..PeerStatus::default() }),
                 ..NodeStatus::default()
             };
             let gap = restart_gap(&status, me, &Schedule::from_leaders(leaders));
@@ -162,6 +165,23 @@ mod tests {
         assert_eq!(gap_at(1000, |it| it / 4 % 4 == 0), Some((1015, 1024, true)));
         assert_eq!(gap_at(1000, |it| it % 50 == 0 && it != 2000), Some((1963, 2050, true)));
         assert_eq!(gap_at(1000, |_| true), None);
+    }
+
+    /// Bug 12602.
+    #[test]
+    fn a_gap_among_seats_is_made_of_whole_rounds() {
+        let [me, other] = [1, 2].map(|byte| PublicKey([byte; 32]));
+        let gap_with_turns_every = |slots| {
+            let leaders = (0..90_000).map(|it| (it, if it % slots == 2 { me } else { other }));
+            let status = NodeStatus {
+                window: Some(Window { tip: 1600, ..Window::default() }),
+                proposers_from_slot: [(0, 16)].into(),
+                ..NodeStatus::default()
+            };
+            let gap = restart_gap(&status, me, &Schedule::from_leaders(leaders));
+            gap.map(|it| (it.first_slot, it.end_slot))
+        };
+        assert_eq!([4, 16, 48].map(gap_with_turns_every), [None, None, Some((1600, 1634))]);
     }
 
     #[test]
@@ -177,12 +197,11 @@ mod tests {
             let is_safe = |tip| {
                 let status = NodeStatus {
                     window: Some(Window { tip, ..Window::default() }),
-                    peers: Some(PeerStatus { connected: 1, ..PeerStatus::default() }),
                     next_own_slot: (tip <= 1000).then_some(1000),
                     pace_ms_from_slot: paces.iter().copied().collect(),
                     ..NodeStatus::default()
                 };
-                restart_risk(&status, Some(me), &schedule).is_none()
+                restart_risk(&status, Some(me), &schedule, true).is_none()
             };
             let tips = [last_safe, last_safe + 1, safe_again - 1, safe_again];
             assert_eq!(tips.map(is_safe), [true, false, false, true], "{paces:?}");

@@ -117,6 +117,17 @@ impl Settings {
         Self { memory_limit, log_limit, serve_rate, ..Self::default() }
     }
 
+    /// Whether `name` is a size that has the default for this chain's slots.
+    pub(crate) fn has_scaled_default(&self, name: &str) -> bool {
+        let defaults = self.defaults_for_slots();
+        match name {
+            "memory-limit" => self.memory_limit == defaults.memory_limit,
+            "log-limit" => self.log_limit == defaults.log_limit,
+            "serve-rate" => self.serve_rate == defaults.serve_rate,
+            _ => false,
+        }
+    }
+
     fn follows_slots(&self, setting: Scaled) -> bool {
         setting.is_default_in(self) && !self.pinned.contains(&setting)
     }

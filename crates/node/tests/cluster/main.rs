@@ -26,6 +26,7 @@ mod support;
 mod tickets;
 mod torn;
 mod versions;
+mod views;
 
 use std::collections::BTreeSet;
 

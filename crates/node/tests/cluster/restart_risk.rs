@@ -6,7 +6,7 @@ use keelway_client::Client;
 use keelway_node::{Grant, Host, Node, Schedule, Settings};
 use parking_lot::Mutex;
 
-use crate::rig::{CHAIN, Rig, TIP, key, until};
+use crate::rig::{Block, CHAIN, Rig, TIP, key, until};
 
 /// Bug 3023.
 #[tokio::test]
@@ -54,4 +54,17 @@ async fn a_restart_is_not_safe_while_the_config_lacks_the_delegation_of_a_takeov
     until("it warns no more", || !warns()).await;
     config.lock().delegation = None;
     until("it warns of the setting", warns).await;
+}
+
+/// Bug 12006.
+#[tokio::test]
+async fn a_restart_is_not_safe_beside_a_peer_whose_disk_is_full() {
+    let rig = Rig::running(2).await;
+    let risk = || rig.nodes[&1].status().restart_risk;
+    until("it is safe", || risk().is_empty()).await;
+    rig.disks[0].set_capacity(Some(rig.disks[0].used_bytes()));
+    rig.nodes[&1].submit_fragments(Block::new(TIP, 1, 0).fragments()).await.unwrap();
+    until("it is not", || risk().contains("no peer could give it")).await;
+    rig.disks[0].set_capacity(None);
+    until("it is safe again", || risk().is_empty()).await;
 }

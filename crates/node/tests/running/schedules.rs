@@ -284,3 +284,37 @@ fn a_node_is_not_ready_until_its_host_has_set_a_tip() {
     node.set_tip(Some(TIP));
     assert_eq!(node.readiness(), Ok(()));
 }
+
+/// Bugs 13201 and 13202.
+#[tokio::test]
+async fn a_rotation_neither_follows_a_schedule_nor_fills_the_place_of_a_deleted_one() {
+    let (mut rig, retired) = (Rig::new(1), Keypair::from_seed([2; 32]));
+    rig.settings.rotation = vec![retired.public().to_string().parse().unwrap()];
+    rig.settings.tip = keelway_node::settings::TipSource::Host;
+    let files = [("0.json", TIP), ("1.json", 2 * TIP)].map(|(name, first)| {
+        let path = rig.settings.schedule[0].join(name);
+        let slots = (first..first + TIP).map(|slot| (slot, rig.leader.public()));
+        Schedule::from_leaders(slots).write_file(&path).unwrap();
+        path
+    });
+    let (node, block) = (rig.start(), rig.block(TIP, 1));
+    node.set_tip(Some(TIP));
+    node.submit_fragments(block.fragments()).await.unwrap();
+    assert_eq!(node.status().schedule.unwrap().slots_left, 2 * TIP);
+
+    node.set_tip(Some(2 * TIP + 500));
+    wait_for(&node, |_| rig.settings.data_dir.join("rotation-end").exists());
+    node.stop().unwrap();
+    std::fs::remove_file(&files[0]).unwrap();
+    let node = rig.start();
+    node.set_tip(Some(2 * TIP + 500));
+    wait_for(&node, |status| status.ready);
+    assert!(node.fetch_block(TIP, block.id()).await.unwrap().pieces.concat() == block.bytes);
+
+    // Taking all other leaders back is the way to undo a wrong schedule.
+    node.stop().unwrap();
+    rig.settings.schedule.clear();
+    let node = rig.start();
+    node.set_tip(Some(2 * TIP + 500));
+    assert!(node.status().schedule.unwrap().slots_left > 2 * TIP);
+}

@@ -238,6 +238,11 @@ impl Greeter {
             self.directory.update_later(|state| state.note_source(ends.local, reply.sees_you_at));
         }
         self.note(peer, address, &reply);
+        if reply.role != Role::Spare {
+            self.directory
+                .views
+                .note(peer, reply.credentials.as_ref().and_then(|it| it.view.clone()));
+        }
         let last_move = reply.last_move_of(&self.directory.state().member);
         self.note_report(peer, last_move, matches!(greeting_role, GreetingRole::Canvass(_)));
         Ok(reply)
@@ -272,9 +277,14 @@ impl Greeter {
         } else if connection.protocol == super::Protocol::Upstream {
             return self.directory.welcome_observer(connection).await;
         }
-        let (peer, ends) = (connection.key, connection.ends);
+        let (peer, ends, version) = (connection.key, connection.ends, connection.version);
         let (mut sender, mut receiver) = connection.split::<Greeting, Greeting>();
-        let answer = self.answer(peer, ends, receiver.receive().await?.0).await?;
+        let mut answer = self.answer(peer, ends, receiver.receive().await?.0).await?;
+        if let Some(credentials) =
+            answer.credentials.as_mut().filter(|_| version >= Greeting::VIEW_SINCE)
+        {
+            credentials.view = self.directory.views.own_view();
+        }
         sender.send(&answer).await.map(drop)
     }
 
@@ -497,6 +507,7 @@ impl Greeter {
             },
             proof: None,
             spare_prefixes: state.spares().take(MOST_SPARES_TOLD).map(prefix).collect(),
+            view: None,
         });
         Greeting {
             instance: rank.instance,

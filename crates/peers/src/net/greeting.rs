@@ -8,6 +8,7 @@ use keelway_signature::PublicKey;
 
 use super::Role;
 use super::rank::{NOT_ELECTED, Rank, RankProof};
+use super::views::ChainView;
 use crate::message::Message;
 
 pub(super) const MOST_MOVES_TOLD: usize = 32;
@@ -78,22 +79,28 @@ pub struct Credentials {
     pub proof: Option<RankProof>,
     /// How the keys of the speaker's spares begin.
     pub spare_prefixes: Vec<KeyPrefix>,
+    /// In an answer of version [`Greeting::VIEW_SINCE`] or later, if the speaker has a tip.
+    #[borsh(serialize_with = "write_if_any", deserialize_with = "read_if_any")]
+    pub view: Option<ChainView>,
 }
 
 /// Too long for a stranger to find a key that begins with it.
 pub(super) type KeyPrefix = [u8; 8];
 
-fn write_if_any(credentials: &Option<Credentials>, out: &mut impl Write) -> io::Result<()> {
-    credentials.iter().try_for_each(|it| it.serialize(out))
+fn write_if_any(last: &Option<impl BorshSerialize>, out: &mut impl Write) -> io::Result<()> {
+    last.iter().try_for_each(|it| it.serialize(out))
 }
 
-fn read_if_any(from: &mut impl Read) -> io::Result<Option<Credentials>> {
+fn read_if_any<T: BorshDeserialize>(from: &mut impl Read) -> io::Result<Option<T>> {
     let mut rest = Vec::new();
     from.read_to_end(&mut rest)?;
     (!rest.is_empty()).then(|| borsh::from_slice(&rest)).transpose()
 }
 
 impl Greeting {
+    /// A caller of an earlier version would refuse an answer with a view.
+    pub(super) const VIEW_SINCE: u16 = 3;
+
     /// The speaker's claim to its key.
     pub(super) fn rank(&self) -> Rank {
         let since = self.credentials.as_ref().map_or(NOT_ELECTED, |it| it.since);
@@ -121,11 +128,14 @@ impl Greeting {
 }
 
 impl Message for Greeting {
-    const MAX_BYTES: usize = 4 << 10;
+    const MAX_BYTES: usize = 8 << 10;
 
     fn is_valid(&self) -> bool {
         self.moves.len() <= MOST_MOVES_TOLD
             && self.postscript.is_some()
-            && self.credentials.iter().all(|it| it.spare_prefixes.len() <= MOST_SPARES_TOLD)
+            && self.credentials.iter().all(|it| {
+                it.spare_prefixes.len() <= MOST_SPARES_TOLD
+                    && it.view.iter().all(ChainView::is_valid)
+            })
     }
 }

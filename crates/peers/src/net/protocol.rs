@@ -11,7 +11,8 @@ use std::ops::RangeInclusive;
 /// Version 4 adds [`Answer::Unknown`](crate::Answer::Unknown) and [`Answer::Partial`](crate::Answer::Partial).
 /// Version 5 adds [`Answer::List`](crate::Answer::List).
 pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 3..=5;
-const GREETING_VERSION: u16 = 2;
+/// Version 3 adds the callee's [view of the chain](super::ChainView).
+const GREETING_VERSIONS: RangeInclusive<u16> = 2..=3;
 const GREETING_SUFFIX: &str = "/postscript/greeting";
 const TRANSFER_SUFFIX: &str = "/transfer";
 const RECORDS_VERSION: u16 = 1;
@@ -56,7 +57,7 @@ impl Protocol {
         match self {
             Self::Repair => versions.rev().map(|it| name(it, "")).collect(),
             Self::Transfer => versions.rev().map(|it| name(it, TRANSFER_SUFFIX)).collect(),
-            Self::Greeting => vec![name(GREETING_VERSION, GREETING_SUFFIX)],
+            Self::Greeting => GREETING_VERSIONS.rev().map(|it| name(it, GREETING_SUFFIX)).collect(),
             Self::Records => vec![name(RECORDS_VERSION, RECORDS_SUFFIX)],
             Self::Upstream => UPSTREAM_VERSIONS
                 .rev()

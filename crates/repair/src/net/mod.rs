@@ -171,6 +171,7 @@ impl<H: Host> Service<H> {
         // A node that knows of no peer yet would call itself ready.
         let repair = async {
             self.parts.directory.until_joined().await;
+            self.parts.directory.views.until_compared().await;
             driver::repair(self.clone()).await;
         };
         tokio::select! {
@@ -178,6 +179,11 @@ impl<H: Host> Service<H> {
             () = repair => {}
             () = self.forget_ancestors() => {}
         }
+    }
+
+    /// What greets the other members for this node.
+    pub fn greeter(&self) -> Arc<Greeter> {
+        self.greeter.clone()
     }
 
     /// How the peers that were asked lately have answered.

@@ -13,13 +13,15 @@ use crate::commands::findings::Finding;
 use crate::commands::quoted;
 
 /// The data folder itself, and the node's files at its top.
-const AT_THE_TOP: [&str; 9] = [
+const AT_THE_TOP: [&str; 11] = [
     "",
     "takeover",
     "begun-slots",
     "addresses",
     "relayed",
     "host-pace",
+    "seats",
+    "rotation-end",
     "reserve",
     "solana-validators",
     EPOCH_FOLDER,

@@ -3,14 +3,14 @@
 use std::cell::OnceCell;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
 
 use keelway_epochs::{EPOCH_FOLDER, Epochs};
 use keelway_fragment::Schedule;
 use keelway_ledger::LOG_FOLDER;
 use keelway_log::{LogError, LogReader, RealDisk};
 use keelway_node::settings::Rotation;
-use keelway_node::{Settings, load_schedule};
+use keelway_node::{ChainNotes, Settings, load_schedule};
+use keelway_stream::archive::Archive;
 use keelway_types::{Seats, SlotTiming};
 
 #[derive(clap::Args)]
@@ -65,19 +65,19 @@ impl Folder {
     /// When `slot` begins by the config's genesis and slot lengths.
     pub fn start_unix_us(&self, slot: u64) -> Option<u64> {
         let genesis_us = u128::from(self.genesis_unix_ms?) * 1000;
-        (genesis_us + self.epochs().timing(&self.timing).start_of(slot).as_micros()).try_into().ok()
+        (genesis_us + self.timing().start_of(slot).as_micros()).try_into().ok()
     }
 
-    /// The current slot by the clock, or 0 if the config has no genesis.
-    pub fn slot_now(&self) -> u64 {
-        let genesis = self.genesis_unix_ms.map(|it| UNIX_EPOCH + Duration::from_millis(it));
-        let age = genesis.and_then(|it| it.elapsed().ok()).unwrap_or_default();
-        self.epochs().timing(&self.timing).slot_at(age)
-    }
-
-    /// The seats around `slot`, as far as the config and the stored epochs tell.
+    /// The seats around `slot`, as far as the config and the folder tell.
     pub fn seats(&self, slot: u64) -> Seats {
-        self.epochs().timing(&self.timing).seats_until(slot)
+        self.timing().seats_until(slot)
+    }
+
+    /// The seats that the node has noted win, since it may have them from flags or an upstream.
+    fn timing(&self) -> SlotTiming {
+        let timing = self.epochs().timing(&self.timing);
+        let noted = Some(ChainNotes::in_data_dir(&self.data_dir).seats).filter(|it| !it.is_empty());
+        noted.and_then(|it| timing.clone().with_seats(it).ok()).unwrap_or(timing)
     }
 
     /// Those that the node has stored for its log's chain.
@@ -99,9 +99,39 @@ impl Folder {
 
     /// The leaders of the named files and the stored epochs, and those of `rotation` around `slot`.
     pub fn schedule(&self, slot: u64) -> anyhow::Result<Schedule> {
+        self.schedule_over(&self.rotated(slot))
+    }
+
+    /// The same around every slot that the log has, however long ago that was.
+    pub fn schedule_of_log(&self) -> anyhow::Result<Schedule> {
+        let log = self.rotation.as_ref().and_then(|_| self.read(LOG_FOLDER).ok()).map(Archive::new);
+        let (mut rotated, mut from) = (Schedule::default(), Some(0));
+        while let Some(slots) = from.map(|from| from..u64::MAX)
+            && let Some(held) = log.as_ref().and_then(|it| it.held_among(&[slots]).ok())
+        {
+            from = match held.slots.keys().chain(&held.damaged).min() {
+                Some(&slot) => {
+                    let more = self.rotated(slot);
+                    rotated = rotated.corrected_by(&more);
+                    more.last_slot().and_then(|last| last.checked_add(1)).filter(|&it| it > slot)
+                }
+                None => Some(held.next).filter(|&next| next < u64::MAX),
+            };
+        }
+        self.schedule_over(&rotated)
+    }
+
+    fn rotated(&self, slot: u64) -> Schedule {
         let rotated = self.rotation.as_ref().and_then(|it| it.around(slot, &Schedule::default()));
-        let stored = rotated.unwrap_or_default().corrected_by(&self.epochs().leaders_of_log());
-        Ok(stored.corrected_by(&load_schedule(&self.schedule_files)?))
+        rotated.unwrap_or_default()
+    }
+
+    fn schedule_over(&self, rotated: &Schedule) -> anyhow::Result<Schedule> {
+        let given =
+            self.epochs().leaders_of_log().corrected_by(&load_schedule(&self.schedule_files)?);
+        let noted = ChainNotes::in_data_dir(&self.home()).rotation_end;
+        let end = self.rotation.as_ref().and_then(|it| it.end_before(&given, noted));
+        Ok(Rotation::overruled(rotated, end, &given))
     }
 
     pub fn read(&self, subfolder: &str) -> Result<LogReader, LogError> {

@@ -20,7 +20,7 @@ const MOST_FAULTS_SHOWN: usize = 100;
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
-    let schedule = folder.schedule(folder.slot_now())?;
+    let schedule = folder.schedule_of_log()?;
     let opened = folder.read(LOG_FOLDER);
     let refusal = opened.as_ref().ok().and_then(|reader| Ledger::check(reader).err());
     let mut log = audit(opened, |reader, segment| audit_segment(reader, segment, &schedule))?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keelway_client::NodeStatus;
 use keelway_intake::Outcome;
-use keelway_node::paced_timing;
+use keelway_node::{OTHER_LEADERS, OTHER_TIMING, OUTSIDE_WINDOW, paced_timing};
 
 use super::interval::{Interval, is_spare, lacks_stake, sum};
 use super::traffic::{ASK_THE_PRIMARY, traffic};
@@ -81,6 +81,7 @@ fn of_the_node(interval: &Interval) -> Vec<Finding> {
     }
     let troubles = [
         not_ready(status),
+        halted(status),
         disk_crowded(status),
         filling(status),
         no_consumer(status),
@@ -108,7 +109,14 @@ fn of_the_node(interval: &Interval) -> Vec<Finding> {
 
 fn not_ready(status: &NodeStatus) -> Option<Finding> {
     let is_other_chain = status.not_ready_reason.contains("another chain");
-    let fix = if status.not_ready_reason.contains("no longer leads") {
+    let is_cause = |cause| status.not_ready_reason.starts_with(cause);
+    let fix = if is_cause(OTHER_TIMING) {
+        "compare the row `chain` with a peer's, and give this node the same `proposers` and `slot-ms`, or the epoch that changed them"
+    } else if is_cause(OTHER_LEADERS) {
+        "have the host call SetEpoch again for the previous, the current and the next epoch, or correct the schedule"
+    } else if is_cause(OUTSIDE_WINDOW) {
+        "check the clock, or what sets the tip; only if that is right and old packets are being replayed, restart with `keelway run --trust-own-tip`"
+    } else if status.not_ready_reason.contains("no longer leads") {
         "have the service start after the mount, with RequiresMountsFor"
     } else if status.not_ready_reason.contains("--cold-start") {
         "start the silent members, or restore the network to them; only if none of them has newer blocks, restart with `keelway run --cold-start`"
@@ -131,6 +139,12 @@ fn not_ready(status: &NodeStatus) -> Option<Finding> {
         "wait; if it lasts, check that the peers' TCP ports are open, and the peer list if there is one"
     };
     (!status.ready).then(|| Finding::fail("not_ready", &status.not_ready_reason, fix))
+}
+
+/// A node that leads nothing may just have been without its feed.
+fn halted(status: &NodeStatus) -> Option<Finding> {
+    let level = if status.next_own_slot.is_some() { Finding::fail } else { Finding::warn };
+    Some(level("halted", findings::halt(status.halted_at_slot?), findings::HALT_FIX))
 }
 
 fn stall(status: &NodeStatus) -> Option<Finding> {

@@ -41,7 +41,8 @@ pub fn traffic(interval: &Interval) -> Option<Finding> {
         return Some(only_by_repair(interval));
     }
     let has_no_datagram = status.last_packet_unix_ms == interval.before.last_packet_unix_ms;
-    if interval.probed && (interval.rise(packets) == 0 || submitted > 0 && has_no_datagram) {
+    if is_probe_lost(interval) && (interval.rise(packets) == 0 || submitted > 0 && has_no_datagram)
+    {
         return Some(firewall(status, "a test packet from this machine did not arrive"));
     }
 
@@ -75,6 +76,11 @@ pub fn traffic(interval: &Interval) -> Option<Finding> {
     }
 }
 
+/// The test packet is too short to count as the port's last traffic, so it shows only as a malformed one.
+fn is_probe_lost(interval: &Interval) -> bool {
+    interval.probed && interval.rise(|it| sum(it, &[Outcome::Malformed])) == 0
+}
+
 /// The node's own turn can outlast the interval, and needs no repair.
 fn is_last_foreign_slot_repaired(status: &NodeStatus) -> bool {
     let last = status.slots.iter().find(|it| it.leader != status.identity);
@@ -83,8 +89,7 @@ fn is_last_foreign_slot_repaired(status: &NodeStatus) -> bool {
 
 fn only_by_repair(interval: &Interval) -> Finding {
     let status = &interval.after;
-    let is_probe_lost = interval.probed && interval.rise(|it| sum(it, &[Outcome::Malformed])) == 0;
-    if is_probe_lost || !is_spare(status) {
+    if is_probe_lost(interval) || !is_spare(status) {
         return firewall(status, "peers have fragments, but they come only by repair");
     }
     let fix =
@@ -179,10 +184,10 @@ fn wrong_tip(
             format!("{seen}, but the clock says {off}"),
             match interval.is_clock_synchronised {
                 true => {
-                    "the clock is synchronised, so correct slot-ms or genesis-unix-ms; a chain whose slots drift from the clock needs tip = \"host\""
+                    "the clock is synchronised, so correct slot-ms, proposers or genesis-unix-ms; a chain whose slots drift from the clock needs tip = \"host\""
                 }
                 false => {
-                    "set the clock (sudo timedatectl set-ntp true), or correct slot-ms or genesis-unix-ms; a chain whose slots drift from the clock needs tip = \"host\""
+                    "set the clock (sudo timedatectl set-ntp true), or correct slot-ms, proposers or genesis-unix-ms; a chain whose slots drift from the clock needs tip = \"host\""
                 }
             },
         ),

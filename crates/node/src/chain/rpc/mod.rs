@@ -6,7 +6,7 @@
 mod fetch;
 mod follower;
 mod leaders;
-mod readiness;
+pub mod readiness;
 pub mod shared;
 mod trouble;
 mod version;

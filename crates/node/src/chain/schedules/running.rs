@@ -21,8 +21,7 @@ impl ScheduleFiles {
 
     /// The first and last of the node's slots, from the tip on, that a start with these files would lack.
     pub fn lacked_of(&self, core: &Core) -> Option<RangeInclusive<u64>> {
-        let rotated = core.layers.lock().rotated.clone();
-        let at_start = rotated.corrected_by(&core.epochs().leaders()).corrected_by(&self.filed());
+        let at_start = core.layers.lock().schedule_at_start(&self.filed());
         let coming = core.schedule().since(core.window().tip);
         let mut lacked = coming.iter().map(|it| it.0).filter(|it| at_start.leader(*it).is_none());
         let first = lacked.next()?;
@@ -89,7 +88,7 @@ impl Core {
         layers.unfiled =
             layers.unfiled.corrected_by(&layers.filed).since(unexpired).without(&filed);
         layers.filed = filed;
-        self.apply_leaders(&layers);
+        self.apply_leaders(&mut layers);
     }
 
     /// Waits while a file that is still to be read could name the leader of `slot`, or of any slot.

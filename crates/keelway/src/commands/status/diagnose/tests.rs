@@ -73,6 +73,17 @@ fn each_cause_of_silence_has_its_own_name() {
     assert_eq!(names(&[PROBE], |status| status.peers = None), ["no_senders"]);
 }
 
+/// Bug 12603.
+#[test]
+fn a_member_that_only_leads_has_no_closed_firewall_if_the_test_packet_arrives() {
+    let leads = |status: &mut NodeStatus| {
+        block_of(TIP)(status);
+        status.peers.as_mut().unwrap().submitted_fragments = HONEST.1;
+    };
+    assert_eq!(names(&[PROBE, HONEST], leads), ["receiving"]);
+    assert_eq!(names(&[HONEST], leads), ["closed_firewall"]);
+}
+
 #[test]
 fn each_cause_of_refusals_has_its_own_name() {
     let refused = |kind| names(&[(kind, 500), (Outcome::BadSignature, 100)], |_| {});

@@ -1,0 +1,79 @@
+//! What the node has worked out of its chain, and neither a later start nor a command could tell from the config.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelway_log::state_file::{read_text, replace_text};
+use keelway_log::{Disk, RealDisk};
+use keelway_pool::Queue;
+use keelway_types::{Parameter, SeatChange};
+
+use crate::core::Core;
+
+const SEATS_FILE: &str = "seats";
+const ROTATION_END_FILE: &str = "rotation-end";
+const STORE_EVERY: Duration = Duration::from_millis(500);
+
+/// Two small files of the data folder. A chain that has neither several seats nor changed leaders has none.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ChainNotes {
+    /// The seats with which the node last ran, which it may have from flags or an upstream.
+    pub seats: Vec<SeatChange>,
+    /// The slot at which other leaders took the place of `rotation`, once the tip has reached it.
+    pub rotation_end: Option<u64>,
+}
+
+impl ChainNotes {
+    /// A file that can't be read says nothing.
+    pub fn in_data_dir(data_dir: &Path) -> Self {
+        let Ok(disk) = RealDisk::open_read_only(data_dir) else { return Self::default() };
+        let seats = read_text(&disk, SEATS_FILE);
+        let seats: Option<_> = seats.split_whitespace().map(|it| it.parse().ok()).collect();
+        let rotation_end = read_text(&disk, ROTATION_END_FILE).trim().parse().ok();
+        Self { seats: seats.unwrap_or_default(), rotation_end }
+    }
+
+    fn of(core: &Core) -> Self {
+        let steps = core.tip.lock().timing().steps(Parameter::Proposers);
+        let seats = steps.into_iter().map(|(from_slot, seats)| SeatChange { from_slot, seats });
+        let seats = Some(Vec::from_iter(seats)).filter(|it| *it != [SeatChange::default()]);
+        let (tip, mut layers) = (core.window().tip, core.layers.lock());
+        // A start may not have read every schedule file yet.
+        if core.has_read_schedules.initialized() {
+            let noted = layers.notes.rotation_end;
+            layers.notes.rotation_end =
+                layers.rotation_end.filter(|&it| it <= tip || Some(it) == noted);
+        }
+        Self { seats: seats.unwrap_or_default(), ..layers.notes }
+    }
+
+    fn store(&self, disk: &dyn Disk) -> io::Result<()> {
+        let seats = String::from_iter(self.seats.iter().map(|change| format!("{change}\n")));
+        let rotation_end = self.rotation_end.map(|slot| slot.to_string()).unwrap_or_default();
+        for (name, text) in [(SEATS_FILE, seats), (ROTATION_END_FILE, rotation_end)] {
+            if !text.is_empty() {
+                replace_text(disk, name, text)?;
+            } else if disk.size_of(name).is_ok() {
+                disk.remove(name)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Keeps the files up to date. A write that fails, as on a full disk, is tried again.
+pub async fn keep_stored(core: Arc<Core>) {
+    let mut stored = core.layers.lock().notes.clone();
+    loop {
+        let notes = ChainNotes::of(&core);
+        if notes != stored {
+            // Weak, since a job that waits in the pool would keep the port taken after a stop.
+            let weak = Arc::downgrade(&core);
+            let store = move || notes.store(&*weak.upgrade()?.folder.disk).ok().map(|()| notes);
+            stored = keelway_pool::run(Queue::Upkeep, store).await.unwrap_or(stored);
+        }
+        tokio::time::sleep(STORE_EVERY).await;
+    }
+}

@@ -1,18 +1,19 @@
 """Three members with a window of 8 s. One's schedule file names a wrong key for one of four
 leaders, so it can't take that leader's blocks. After 40 s it is restarted.
-Exit 1 if a slot that it owes has no ending 20 s later, or if it is not ready `patience` seconds
-after the restart. In the control its schedule is right, and nobody gets that leader's blocks.
+Exit 1 if a slot that it owes has no ending 20 s later, or if it has not caught up `patience`
+seconds after the restart. Its peers contradict it, so it must not say that it is ready. In the
+control its schedule is right, and nobody gets that leader's blocks.
 
 Options: patience=75
 """
 
 import signal
 
-from rigs.basics import CONTROL, now, opt, sleep, within
+from rigs.basics import CONTROL, now, opt, sleep, until, within
 from rigs.blocks import Key
 from rigs.chains import chain_to, leaders
 from rigs.cluster import Consumer, main
-from rigs.commands import report
+from rigs.commands import report, said
 
 
 async def case(net):
@@ -33,7 +34,12 @@ async def case(net):
             if it["level"] != "ok" and it["name"] != "schedule"
         ]
 
-    await net.start(nodes)
+    def has_caught_up(times):
+        return len(said(node, "caught up with peers")) == times
+
+    assert await node.start()
+    await net.start(nodes[1:])
+    await until(lambda: has_caught_up(1), 30)
     chain_to(net, lambda slot: [] if CONTROL and net.leader[slot] is keys[0] else nodes)
     first = net.tip() + 2
     tail = Consumer(node, "--from-slot", first)
@@ -43,9 +49,9 @@ async def case(net):
     net.say(tail.account(due), await findings())
     await node.stop(signal.SIGTERM)
     await node.start()
-    ready = await within(node.ready, opt("patience", 75))
-    net.say(f"{now() - node.started:.0f} s after the restart, ready: {ready}", await findings())
-    return unended or not ready
+    is_back = await within(lambda: has_caught_up(2), opt("patience", 75))
+    net.say(f"{now() - node.started:.0f} s after the restart, back: {is_back}", await findings())
+    return unended or not is_back or await within(node.ready, 5) != bool(CONTROL)
 
 
 main(case)

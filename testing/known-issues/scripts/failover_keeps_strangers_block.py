@@ -10,6 +10,7 @@ from rigs.basics import opt, until, within
 from rigs.blocks import Block, Key
 from rigs.chains import TINY, leaders, send
 from rigs.cluster import Consumer, main
+from rigs.commands import said
 
 
 async def case(net):
@@ -18,9 +19,12 @@ async def case(net):
     net.schedule(lambda _: stranger)
     (net.folder / "schedule.json").rename(wrong)
     leaders(net)
-    misled, *others = nodes = net.members(3)
+    misled, *others = net.members(3)
     misled.flags["schedule"] = wrong
-    await net.start(nodes)
+    # Its peers contradict it, so it serves consumers but is not ready.
+    assert await misled.start()
+    await net.start(others)
+    await until(lambda: said(misled, "caught up with peers"), 30)
     consumer, slot = Consumer(misled), net.tip()
     send(net, Block(stranger, slot, None, **TINY), [misled])
     true = net.block(slot, **TINY)

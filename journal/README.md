@@ -110,6 +110,7 @@ Within a subject, the decisions that still stand come first. The last column nam
 
 | Entry | Decision or finding | Replaced |
 | --- | --- | --- |
+| [follower-list](follower-list.md) | A follower's list costs no block. | |
 | [grpc-or-plain-frames](grpc-or-plain-frames.md) | gRPC carries the bytes too, since plain frames saved under 0.02 cores. | |
 | [old-or-new-first](old-or-new-first.md) | A follower that is slower than the chain gets old ranges first, and a faster one new ranges. | |
 | [early-ranges](early-ranges.md) | A follower can take ranges before their sync. | |
@@ -133,6 +134,7 @@ Within a subject, the decisions that still stand come first. The last column nam
 
 | Entry | Decision or finding |
 | --- | --- |
+| [notes-after-a-wrong-tip](notes-after-a-wrong-tip.md) | The notes of begun slots outlast a clock that jumps. |
 | [producing](producing.md) | The node encodes a leader's plain bytes, and the validator signs each root. |
 | [submitting](submitting.md) | A submitted set is checked once, by its recovery, and calls run side by side. |
 | [leaders-path](leaders-path.md) | The relay sends straight from the leader's request, with helpers. |
@@ -167,6 +169,7 @@ Within a subject, the decisions that still stand come first. The last column nam
 
 | Entry | Decision or finding | Replaced |
 | --- | --- | --- |
+| [evidence](evidence.md) | One verdict, made from peers' lists, decides "ready" and a leader's parent. | |
 | [peer-transport](peer-transport.md) | Peers talk TLS over TCP, with raw public keys. | |
 | [fast-repair](fast-repair.md) | A lost set is asked of a near peer at once, and hostile slots can't fill a poll's answer. | |
 | [looking-for-ever](looking-for-ever.md) | While a past slot is lacking, the node visits its peers in turn, without end. | |
@@ -201,6 +204,8 @@ Within a subject, the decisions that still stand come first. The last column nam
 
 | Entry | Decision or finding | Replaced |
 | --- | --- | --- |
+| [keys-travel-with-sets](keys-travel-with-sets.md) | What was checked under a key carries that key, so a schedule's correction holds at once. | |
+| [members-compare-their-chains](members-compare-their-chains.md) | Members tell each other their tips, seats, slot lengths and leaders. | |
 | [epochs](epochs.md) | The validator and the RPCs feed one store of epochs, and schedule files rank above both. | |
 | [schedule-loading](schedule-loading.md) | A schedule file is read as a stream, and takes 4 bytes a slot. | |
 | [slot-length](slot-length.md) | One timing type converts slots and times, so slots can have any length. | |
@@ -214,6 +219,7 @@ Within a subject, the decisions that still stand come first. The last column nam
 
 | Entry | Decision or finding |
 | --- | --- |
+| [whole-blocks-from-validators](whole-blocks-from-validators.md) | Whole blocks are fetched from Solana's validators. |
 | [solana-rules](solana-rules.md) | The node reads Alpenglow's parent markers, and gives Alpenglow's ids in new fields. |
 | [solana-gossip](solana-gossip.md) | A node joins Solana's gossip with an unstaked key, for Turbine and repair. |
 | [entries](entries.md) | The node serves ShredStream's entries, checked with that proxy's own client. |
@@ -278,6 +284,7 @@ Within a subject, the decisions that still stand come first. The last column nam
 
 | Entry | Decision or finding |
 | --- | --- |
+| [seeds-that-lead](seeds-that-lead.md) | Fourteen failing seeds of whole nodes are traced, and new seeds lead by `MayLead`. |
 | [rare-seeds](rare-seeds.md) | The causes of four failures among 50,000 seeds. |
 | [last-seeds-of-0.5.0](last-seeds-of-0.5.0.md) | The causes of 19 failures among 100,000. |
 | [seeds-of-0.7](seeds-of-0.7.md) | Seeds beyond CI's still failed. Each bug got a direct test, and no pinned seed. |

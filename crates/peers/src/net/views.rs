@@ -328,3 +328,58 @@ impl Views {
         all.into_iter().filter(|(_, heard)| own.differs(heard)).map(|(peer, _)| peer).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keelway_signature::Keypair;
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+    use crate::net::{Endpoint, Membership};
+    use crate::{Peer, PeerList};
+
+    /// The panel of the first of these members, who count by stake.
+    fn panel_among(stakes: &[u64], is_new: bool) -> Panel {
+        let key = |number: usize| Keypair::from_seed([number as u8; 32]);
+        let peer = |(number, &stake)| {
+            Peer::new(key(number).public(), ([127, 0, 0, 1], 1 + number as u16).into(), stake)
+        };
+        let list = PeerList::new(stakes.iter().enumerate().map(peer).collect()).unwrap();
+        let membership =
+            Membership::new(Endpoint::new(Arc::new(key(0)), 1), list.weighed_at(0).into());
+        let mut panel = Panel { to_ask: FIRST_ASKED, ..Panel::default() };
+        panel.seat(&mut State::new(membership, StdRng::seed_from_u64(1)).unwrap(), is_new);
+        panel
+    }
+
+    #[test]
+    fn peers_that_can_all_be_liars_outvote_only_a_node_on_a_new_folder() {
+        assert_eq!(panel_among(&[10, 10, 10, 10], false).majority, 16);
+        assert_eq!([false, true].map(|it| panel_among(&[80, 10], it).majority), [30, 6]);
+        let sample = panel_among(&[10; 200], false);
+        assert_eq!((sample.votes.values().sum(), sample.majority), (SAMPLE as u128, 49));
+    }
+
+    #[test]
+    fn questions_die_out_among_few_that_differ_and_reach_everyone_if_most_do() {
+        let asked_if = |differs: fn(usize) -> bool| {
+            let (mut panel, mut rng) = (panel_among(&[10; 91], false), StdRng::seed_from_u64(2));
+            let peers = Vec::from_iter(panel.votes.keys().copied());
+            let mut differing = BTreeSet::new();
+            while let chosen = panel.choose(&differing, &BTreeSet::new(), &mut rng)
+                && !chosen.is_empty()
+            {
+                for peer in chosen {
+                    let later = Instant::now() + STALE_AFTER;
+                    panel.answers.insert(peer, Answer { view: None, asked_at: later });
+                    differing.extend(differs(peers.binary_search(&peer).unwrap()).then_some(peer));
+                }
+            }
+            panel.answers.len()
+        };
+        assert_eq!(asked_if(|_| false), FIRST_ASKED);
+        assert!(asked_if(|place| place % 5 == 0) < 30);
+        assert_eq!(asked_if(|place| place % 5 != 0), 90);
+    }
+}

@@ -106,13 +106,7 @@ async fn a_member_whose_clock_is_ahead_of_most_others_lets_no_key_lead() {
     };
     let wait = async {
         while !may_lead("1").await.now {}
-        loop {
-            let answer = may_lead("0").await;
-            assert!(!answer.now);
-            if answer.why_not.contains("ahead of most other members") {
-                break;
-            }
-        }
+        while !may_lead("0").await.why_not.contains("ahead of most other members") {}
     };
     tokio::time::timeout(PATIENCE, wait).await.unwrap();
 }

@@ -24,12 +24,14 @@ pub async fn unless_frozen<T>(
     client: &Client,
     call: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, Error> {
-    let watch = async {
+    // The client gives up on a status by itself, and sooner.
+    let sign_of_life = async || loop {
         sleep(WATCH_GAP).await;
-        while timeout(FROZEN_AFTER, client.status()).await.is_ok() {
-            sleep(WATCH_GAP).await;
+        if let Ok(_) | Err(Error::Refused(_)) = client.status().await {
+            break;
         }
     };
+    let watch = async { while timeout(FROZEN_AFTER, sign_of_life()).await.is_ok() {} };
     tokio::select! {
         outcome = call => outcome,
         () = watch => Err(no_answer(FROZEN_AFTER)),

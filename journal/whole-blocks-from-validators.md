@@ -28,3 +28,7 @@ The first shred of a slot's new version comes before any other sign of the switc
 So only a conflict that the switch could explain is held back. Agave sends a header as a set of its own. The erasure code is linear, so every shred of such a set, data or parity, is zero past the header's 54 bytes, and one shred with anything there is a Tower block's. Two sets that chain to the same root are also of one protocol.
 
 The first try accused a leader all the same: a discarded Tower child names its parent's discarded version, which gave `parent_root` once the new version was logged.
+
+That try also let the slot decide alone. A rival shred put it in doubt, and any whole version with a header replaced one without. A model testing it broke that three ways within minutes: a liar could replace a final block (13301), a node that heard no rival shred never looked (13302), and a slot without its Tower first set still accused (13303). All three came from judging by one slot, which its leader controls and which any loss changes.
+
+Now the chain decides both questions. Most of the 16 newest blocks say which protocol it is under, and the missing ancestor that `status` already works out says which version to log. That takes about nine slots, once in a cluster's life.

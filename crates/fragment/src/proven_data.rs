@@ -41,6 +41,12 @@ impl ProvenData {
     }
 }
 
+impl From<SignedSet> for ProvenData {
+    fn from(SignedSet(set, signer): SignedSet) -> Self {
+        Self { set, signer, gives_root: true }
+    }
+}
+
 impl Deref for ProvenData {
     type Target = WholeSet;
 

@@ -204,6 +204,11 @@ impl Gossip {
         is_asked
     }
 
+    /// The log has no room for this slot's block, and so for no older one.
+    pub fn leave_up_to(&mut self, slot: u64) {
+        self.sought.leave_below(slot.saturating_add(1));
+    }
+
     /// The next whole block that has come, or the next slot that was called for in vain.
     pub fn take_outcome(&mut self) -> Option<(u64, Option<Download>)> {
         self.whole_blocks.outcomes.pop_front()

@@ -62,8 +62,10 @@ pub trait Host {
     fn hold(&self, old: &Holds, new: &Holds);
     /// Has these checked and collected, as repaired packets.
     fn ingest(&self, shreds: Vec<Bytes>) -> impl Future<Output = ()>;
-    /// Checks a whole block and offers it to the log. Returns it unless its shreds make no block.
-    fn take_block(&self, download: Download) -> impl Future<Output = Option<WholeBlock>>;
+    /// Checks a whole block. `None` if its shreds make none.
+    fn check(&self, download: Download) -> impl Future<Output = Option<WholeBlock>>;
+    /// Offers it to the log. Returns false if the log has no room for so old a block.
+    fn offer(&self, slot: u64, block: &WholeBlock) -> impl Future<Output = bool>;
     /// What [`Self::store_addresses`] last stored, in any run.
     fn stored_addresses(&self) -> Vec<NodeAddresses>;
     /// Returns whether they are durable.
@@ -75,7 +77,7 @@ pub trait Host {
 /// One version of a slot. Clones are cheap.
 #[derive(Clone)]
 pub struct WholeBlock {
-    /// The validator that gave it.
+    /// The validator that gave it, or else its leader.
     pub giver: PublicKey,
     /// In order, and not yet checked against each other.
     pub sets: Arc<[ProvenData]>,
@@ -305,8 +307,11 @@ impl<H: Host> Driver<'_, H> {
             };
             let callers = self.callers.borrow_mut().remove(&slot).unwrap_or_default();
             if let Some(download) = download
-                && let Some(block) = self.host.take_block(download).await
+                && let Some(block) = self.host.check(download).await
             {
+                if !self.host.offer(slot, &block).await {
+                    self.gossip.borrow_mut().leave_up_to(slot);
+                }
                 callers.into_iter().for_each(|caller| _ = caller.send(block.clone()));
             }
         }

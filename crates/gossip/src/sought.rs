@@ -27,7 +27,7 @@ pub struct Lacks {
     pub view: View,
     /// The slots that a block descends from and that have not ended, lowest first.
     pub owed: Vec<u64>,
-    /// The slots that may have been made again at the switch to Alpenglow.
+    /// The slots that may have been made again at the switch to Alpenglow. More shreds would only mix two versions.
     pub in_doubt: SlotSet,
 }
 
@@ -57,18 +57,19 @@ pub struct Sought {
 impl Sought {
     /// The slots that take packets and are to be asked about.
     pub fn step(&mut self, lacks: &Lacks, now: Duration) -> (BTreeSet<u64>, Holds) {
-        let Lacks { view, owed, .. } = lacks;
+        let Lacks { view, owed, in_doubt } = lacks;
         let timer = |slot| self.timers.get(&slot).copied().unwrap_or_default();
         self.timers = owed.iter().map(|&slot| (slot, timer(slot))).collect();
         self.note_spending(view, now);
         if self.spent_bytes > view.fill_limit_bytes {
-            self.left_below = self.left_below.max(view.polled.start);
+            self.leave_below(view.polled.start);
         }
         let has_old_debt = owed.first().is_some_and(|&slot| slot < view.polled.start);
         if !has_old_debt && now >= self.filled_at + END_OF_FILL {
             self.spent_bytes = 0;
         }
         let is_wanted = |slot: &u64| match view.slots.get(slot) {
+            _ if in_doubt.contains(*slot) => false,
             Some(mine) => !mine.ended && view.lacking.takes_packets(*slot),
             None => view.lacking.takes_packets(*slot) && view.lacking.contains(*slot),
         };
@@ -111,9 +112,14 @@ impl Sought {
     }
 
     /// The slots that only a whole block can help.
-    pub fn whole(&self, Lacks { view, in_doubt, .. }: &Lacks) -> SlotSet {
+    pub fn whole(&self, Lacks { view, .. }: &Lacks) -> SlotSet {
         let sought = SlotSet::from_runs(Some(self.left_below.max(1)..u64::MAX));
-        view.lacking.ended_among(&sought).union(in_doubt)
+        view.lacking.ended_among(&sought)
+    }
+
+    /// Asks for no ended slot below this one any more.
+    pub fn leave_below(&mut self, slot: u64) {
+        self.left_below = self.left_below.max(slot);
     }
 
     /// Sets come one by one, and each may take a padded commit that is many times its size. So while old

@@ -184,11 +184,6 @@ impl BlockCheck {
         Some((first.parent_slot()?, first.chained_root))
     }
 
-    /// The first set's root, if that begins with an Alpenglow header and the rules are Solana's.
-    pub fn header_root(&self) -> Option<Root> {
-        self.added.last().filter(|set| set.index == 0 && set.edges.has_header()).map(|set| set.root)
-    }
-
     /// The parent's slot and the ids of a whole block with an Alpenglow header.
     pub fn alpenglow(&self) -> Option<(u64, Alpenglow)> {
         self.alpenglow

@@ -5,10 +5,14 @@ use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use keelway_client::{Kind, Start};
+use keelway_client::proto::FollowKind;
+use keelway_client::{Inventory, Kind, Start};
 use keelway_fragment::alpenglow::{Marker, Parent};
-use keelway_fragment::{BlockEncoder, BlockPlan, END_OF_BATCH, END_OF_BLOCK, Shape};
+use keelway_fragment::{
+    BlockEncoder, BlockPlan, END_OF_BLOCK, Fragment, Shape, Stage, encode_set, encode_set_with,
+};
 use serde_json::json;
+use sha2::{Digest, Sha256};
 
 use crate::mock_rpc::{MockRpc, leader_of};
 use crate::mock_validator::{Blocks, Validator, ping};
@@ -190,31 +194,66 @@ async fn an_rpc_that_hangs_keeps_no_other_from_listing_the_validators() {
     assert!(status.uptime_ms < 30_000, "{status:?}");
 }
 
-/// Bug 12202.
+/// Bugs 11034 and 12207. The leader has signed other parity than its data gives, and the validators have the data.
+#[tokio::test]
+async fn a_follower_gets_a_block_that_the_log_cannot_take_from_validators() {
+    let cluster = Cluster::start();
+    let (rig, _) = cluster.start_node();
+    cluster.assert_delivered(&rig).await;
+    let plan_of = |slot, parent_id| {
+        let block = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id };
+        BlockEncoder::new(block).plan(Shape::STANDARD, END_OF_BLOCK)
+    };
+    let spoil = |stage, position, fragment: &mut [u8]| {
+        fragment[200] ^= u8::from(stage == Stage::BeforeHashing && position >= 32)
+    };
+    let odd = encode_set_with(&leader_of(231), &plan_of(231, [0; 32]), b"final", spoil);
+    let child = encode_set(&leader_of(232), &plan_of(232, odd.root), b"child");
+    let sets = [(231, vec![odd.fragments]), (232, vec![child.fragments])];
+    cluster.state.lock().unwrap().1.sets.extend(sets);
+    cluster.rpc.state().slot = 232;
+
+    let (mut follower, mut bytes) = (rig.client.follow(Inventory::from_slot(231)), Vec::new());
+    loop {
+        let batch = tokio::time::timeout(PATIENCE, follower.next_batch()).await.unwrap().unwrap();
+        for event in batch.events.into_iter().flat_map(|it| it.kind) {
+            match event {
+                FollowKind::Range(range) if range.slot == 231 => bytes.extend(range.data),
+                FollowKind::Block(block) if block.slot == 231 => {
+                    return assert_eq!(bytes, b"final");
+                }
+                _ => {}
+            }
+        }
+        assert!(rig.until(|_| true).await.uptime_ms < PATIENCE.as_millis() as u64);
+    }
+}
+
+/// Bugs 12202 and 13302. No shred of the new version comes by Turbine.
 #[tokio::test]
 async fn a_slot_that_is_made_again_under_alpenglow_gets_that_block_and_no_conflict() {
     let cluster = Cluster::start();
     let (rig, _) = cluster.start_node();
     cluster.assert_delivered(&rig).await;
-    let plan = BlockPlan { chain_version: CHAIN, slot: 230, parent_offset: 2, parent_id: [7; 32] };
-    let header = Marker::Header(Parent { slot: 228, id: [7; 32] }).to_bytes();
-    let mut encoder = BlockEncoder::new(plan);
-    let batches = [(header, END_OF_BATCH), (vec![1; 900], END_OF_BATCH), (vec![2], END_OF_BLOCK)];
-    let sets = batches.map(|(batch, flags)| {
-        let plan = encoder.plan(Shape::STANDARD, flags);
-        encoder.encode(&leader_of(230), &plan, &batch)
-    });
-    let shreds = Vec::from_iter(sets.iter().map(|set| set.fragments.clone()));
-    cluster.state.lock().unwrap().1.sets.insert(230, shreds.clone());
-    until(async || cluster.contact().is_some()).await;
-    let turbine = UdpSocket::bind("127.0.0.1:0").unwrap();
-    for shred in shreds.iter().flat_map(|set| &set[30..36]) {
-        turbine.send_to(shred, cluster.contact().unwrap().tvu).unwrap();
+    let genesis = cluster.state.lock().unwrap().1.sets[&229].last().unwrap()[0].clone();
+    let mut root = Fragment::parse(&genesis, CHAIN).unwrap().root();
+    let (mut parent, mut remade) = (Parent { slot: 229, id: root }, None);
+    for slot in 230..245 {
+        let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id: root };
+        let header = Marker::Header(parent).to_bytes();
+        let plan = BlockEncoder::new(plan).plan(Shape::STANDARD, END_OF_BLOCK);
+        let set = encode_set(&leader_of(slot), &plan, &header);
+        let count = Sha256::digest([&header[14..], &1_u32.to_le_bytes()].concat());
+        let node = [&b"\x01SOLANA_MERKLE_SHREDS_NODE"[..], &set.root[..20], &count[..20]];
+        (root, parent) = (set.root, Parent { slot, id: Sha256::digest(node.concat()).into() });
+        remade.get_or_insert(root);
+        cluster.state.lock().unwrap().1.sets.insert(slot, vec![set.fragments]);
     }
+    cluster.rpc.state().slot = 244;
     let status = rig.until(|it| it.chain.as_ref().is_some_and(|it| it.late_blocks == 1)).await;
     assert!(status.conflicts.values().all(|&count| count == 0), "{status:?}");
     cluster.state.lock().unwrap().1.sets.remove(&230);
-    let id = String::from_iter(sets[2].root.iter().map(|byte| format!("{byte:02x}")));
+    let id = String::from_iter(remade.unwrap().iter().map(|byte| format!("{byte:02x}")));
     let text = rig.output_of(&format!("fetch 230 {id} --json"));
     assert!(text.contains("alpenglow_id"), "{text}");
 }

@@ -7,18 +7,30 @@ use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keelway_api::proto::NotFound;
 use keelway_api::{FetchedBlock, Refusal, Turn, WaitingBlock, proto};
+use keelway_entrance::{Blocks, Forwarder};
 use keelway_fragment::Root;
 use keelway_ledger::LedgerError;
 use keelway_pool::{Queue, run};
 use keelway_transfer::draft::{Draft, Drafts, Found, Parts, Unfound};
 use keelway_transfer::{Plan, Report, Scope};
 
-use crate::NodeHandle;
+use crate::chain::gossip;
 use crate::core::Core;
+use crate::{NodeHandle, Settings};
+
+/// The most sets of a late block that go into one commit: 1 MB in 32:32 sets, and 2 MB at most.
+const LATE_SETS_AT_ONCE: usize = 32;
 
 /// What the node's fetches start from.
 pub fn drafts(core: &Core) -> Drafts {
     Drafts { archive: core.archive.clone(), chain_version: core.settings.chain_version }
+}
+
+/// The node's one way into the log for fetched blocks.
+pub fn late_blocks(forwarder: Arc<Forwarder>, settings: &Settings) -> Blocks {
+    let log = keelway_log::Options::new(settings.chain_version, settings.log_limit.0);
+    // A larger step would not fit in the room that the log keeps free under its limit.
+    Blocks::new(forwarder, LATE_SETS_AT_ONCE, log.segment_bytes / 4)
 }
 
 /// A block, and how its call ends if every holder trims it between the check and the last piece.
@@ -67,7 +79,7 @@ pub async fn find_anywhere(
     }
 }
 
-/// Solana's validators count as one unreachable peer. No search asks them, though repair may yet get the block there.
+/// Solana's validators count as one unreachable peer. Only a few are asked, and none says that it lacks a block.
 pub fn unasked_validators(core: &Core) -> u32 {
     core.settings.solana_gossip.is_some().into()
 }
@@ -125,8 +137,12 @@ pub async fn find_within(
                     run(Queue::Host, move || Arc::new(drafts.for_caller((slot, id), leader))).await
                 }
             };
+            let asks_everyone = plan.scope == Scope::Everyone;
             if draft.wanted().is_some() {
                 *report = node.cluster.fetch(draft.clone(), plan).await;
+            }
+            if asks_everyone {
+                gossip::add_from_validators(core, &draft).await;
             }
             run(Queue::Host, move || draft.finish()).await
         }

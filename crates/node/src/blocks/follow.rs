@@ -13,6 +13,7 @@ use keelway_transfer::{Plan, Report};
 
 use crate::NodeHandle;
 use crate::blocks::fetch;
+use crate::blocks::usual_ids::by_either_id;
 use crate::core::Core;
 
 /// Repair usually has the block by then, and needs only the sets that the log lacks.
@@ -45,8 +46,11 @@ pub async fn find_ancestor(node: NodeHandle, block: BlockName) -> Option<Waiting
 }
 
 async fn at_hand(node: &NodeHandle, block: BlockName) -> Option<WaitingBlock> {
-    let found = node.cluster.ancestor_at_hand(block).await?;
-    Some(fetch::waiting(block.0, found, |bytes| stream::iter([Ok(bytes)]).boxed()))
+    let find = |block: BlockName| async move {
+        let found = node.cluster.ancestor_at_hand(block).await?;
+        Some(fetch::waiting(block.0, found, |bytes| stream::iter([Ok(bytes)]).boxed()))
+    };
+    by_either_id(&node.core, block, find).await
 }
 
 /// The block's slot is trimmed or about to be, has a conflict, or has another version.
@@ -70,7 +74,9 @@ pub async fn log_ancestor(node: &NodeHandle, (slot, id): BlockName) -> Option<Ca
         |report: &Report| report.is_answered && !report.is_cut_off && draft.wanted().is_some();
     node.core.failed_searches.run((slot, id), fetch, has_failed).await;
     if draft.wanted().is_some() {
-        return None;
+        // The log has then been offered the validators' version, so a search finds it there or with them.
+        let downloaded = node.core.validators.get()?.download(slot).await;
+        return downloaded.map(|_| CannotLog { lacks_room: false });
     }
     let whole = draft.clone();
     let bytes = run(Queue::Host, move || whole.size().1).await;
@@ -86,7 +92,8 @@ pub async fn log_ancestor(node: &NodeHandle, (slot, id): BlockName) -> Option<Ca
     None
 }
 
-async fn has_room(core: &Core, slot: u64, bytes: u64) -> bool {
+/// Whether the log can take so many bytes of this slot, and lose no newer one for it.
+pub async fn has_room(core: &Core, slot: u64, bytes: u64) -> bool {
     let (log, segment_bytes, window) = (core.reader.clone(), core.segment_bytes(), core.window());
     let check = move || has_room_for_old_block(&log, segment_bytes, bytes, slot + 1..=window.last);
     is_recent(core, slot) || run(Queue::Host, check).await
@@ -136,6 +143,10 @@ pub async fn read_ancestor(node: &NodeHandle, block: BlockName) -> Option<Waitin
 }
 
 async fn search(node: &NodeHandle, block: BlockName, lacks_room: bool) -> Option<WaitingBlock> {
+    by_either_id(&node.core, block, |block| search_by(node, block, lacks_room)).await
+}
+
+async fn search_by(node: &NodeHandle, block: BlockName, lacks_room: bool) -> Option<WaitingBlock> {
     let (turn, began, mut report) = (Turn::default(), Instant::now(), Report::default());
     let wanted = fetch::Wanted::among_others(block);
     let search = fetch::find_anywhere(node, wanted, None, &turn, &mut report);

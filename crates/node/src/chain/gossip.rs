@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_api::proto::GossipStatus;
-use keelway_entrance::Site;
-use keelway_fragment::running_root::RunningRoot;
 use keelway_gossip::net::{Caller, Host, Sockets, WholeBlock};
 use keelway_gossip::{Download, Holds, Lacks};
 use keelway_intake::Origin;
@@ -16,11 +14,10 @@ use keelway_repair::View;
 use keelway_repair::local::{Chain, LocalLog};
 use keelway_rpc::Rpc;
 use keelway_rpc::replies::NodeAddresses;
-use keelway_sequencer::Arrival;
 use keelway_transfer::draft::Draft;
 use keelway_types::Now;
 
-use crate::blocks::fetch;
+use crate::blocks::{at_hand, follow};
 use crate::cluster::log_room::LogRoom;
 use crate::core::Core;
 use crate::ingest::requests::Request;
@@ -45,59 +42,17 @@ pub fn start(
     let me = (observing::start::own_key(settings)?, contact);
     let log = LocalLog::new(core.archive.clone()).into();
     let (host, rpcs) = (Node(core.clone(), log, LogRoom::new(core.clone())), rpcs.to_vec());
-    let (_, calls) = Caller::new();
+    let (caller, calls) = Caller::new();
+    _ = core.validators.set(caller);
     Ok(Some(move || Ok(keelway_gossip::net::run(&host, me, sockets, &rpcs, calls)?)))
 }
 
-async fn add(draft: Arc<Draft>, block: WholeBlock) {
-    run(Queue::Host, move || draft.add_download(block.giver, &block.sets)).await;
-}
-
-/// Logs the block if the log has a use for it, or else the conflict that it shows.
-async fn offer_to_log(core: &Core, slot: u64, block: &WholeBlock) -> Option<()> {
-    let (mut id, mut bytes) = (RunningRoot::default(), 0);
-    for set in block.sets.iter() {
-        id.push(set.chained_root(), set.signed()?.root());
-        bytes += set.image().len() as u64;
-    }
-    let (id, leader, drafts) = (id.0?, *core.schedule().leader(slot)?, fetch::drafts(core));
-    has_room(core, slot, bytes).await.then_some(())?;
-    let begin = move || {
-        let held = drafts.archive.held_in(slot..slot.saturating_add(1)).ok()?.slots.remove(&slot);
-        (held.and_then(|it| it.block_id()) != Some(id)).then(|| drafts.for_log((slot, id), leader))
-    };
-    let draft = Arc::new(run(Queue::Host, begin).await?);
-    add(draft.clone(), block.clone()).await;
-    let blocks =
-        keelway_entrance::Blocks::new(core.forwarder.clone(), 32, core.segment_bytes() / 4);
-    blocks.log(draft, &AtHand(core, block)).await.ok().map(drop)
-}
-
-async fn has_room(core: &Core, slot: u64, bytes: u64) -> bool {
-    let (log, segment, newer) =
-        (core.reader.clone(), core.segment_bytes(), slot + 1..=core.window().last);
-    run(Queue::Host, move || keelway_stream::has_room_for_old_block(&log, segment, bytes, newer))
-        .await
-}
-
-/// The node, for a block that it has in memory.
-struct AtHand<'a>(&'a Core, &'a WholeBlock);
-
-impl Site for AtHand<'_> {
-    async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        run(Queue::Host, work).await
-    }
-
-    async fn enter(&self, arrivals: Vec<Arrival>) -> bool {
-        self.0.enter(arrivals).await == Ok(true)
-    }
-
-    async fn fetch_again(&self, draft: Arc<Draft>) {
-        add(draft, self.1.clone()).await;
-    }
-
-    async fn sleep(&self, time: Duration) {
-        tokio::time::sleep(time).await;
+/// Asks Solana's validators for what a draft still lacks, if the node is in their gossip.
+pub async fn add_from_validators(core: &Core, draft: &Arc<Draft>) {
+    if let Some(validators) = core.validators.get().filter(|_| draft.wanted().is_some())
+        && let Some(block) = validators.download(draft.slot()).await
+    {
+        at_hand::add(draft.clone(), block).await;
     }
 }
 
@@ -142,12 +97,21 @@ impl Host for Node {
         self.0.feed(shreds, Origin::Repair).await;
     }
 
-    async fn take_block(&self, download: Download) -> Option<WholeBlock> {
-        let (slot, giver) = (download.slot, download.giver);
+    async fn check(&self, download: Download) -> Option<WholeBlock> {
+        let giver = download.giver;
         let sets = run(Queue::Host, move || download.into_sets()).await?;
-        let block = WholeBlock { giver, sets: sets.into() };
-        offer_to_log(&self.0, slot, &block).await;
-        Some(block)
+        Some(WholeBlock { giver, sets: sets.into() })
+    }
+
+    async fn offer(&self, slot: u64, block: &WholeBlock) -> bool {
+        // An outage may take half of the log, over any number of runs. So the slots after this one must fit in that.
+        let bytes = block.sets.iter().map(|set| set.image().len() as u64).sum::<u64>();
+        let other_half = self.0.reader.room().capacity_bytes() / 2;
+        let has_room = follow::has_room(&self.0, slot, bytes + other_half).await;
+        if has_room {
+            at_hand::offer_to_log(&self.0, slot, block).await;
+        }
+        has_room
     }
 
     fn stored_addresses(&self) -> Vec<NodeAddresses> {

@@ -36,7 +36,9 @@ struct Outcome {
 
 #[derive(Clone, Copy)]
 pub struct MissingAncestor {
-    slot: u64,
+    pub slot: u64,
+    /// The slot of the block that names it.
+    pub child: Option<u64>,
     /// It is not just the parent of the first block that the node heard.
     is_inside: bool,
     /// The newest block from it down that the log could take.
@@ -172,7 +174,8 @@ impl Chain {
         };
         let missing = self.descent.common_ends(last).filter(is_lacking).map(|end| {
             let loggable = self.descent.first_lacking(end, |slot| sequencer.lacks_block(slot));
-            MissingAncestor { slot: end.slot, is_inside: is_inside(end), loggable }
+            let child = self.descent.child_of(end);
+            MissingAncestor { slot: end.slot, child, is_inside: is_inside(end), loggable }
         });
         self.missing = missing.collect();
         self.owed_slots = sequencer.owed_slots().count() as u64;

@@ -126,6 +126,12 @@ impl Descent {
         successors(Some(end), below).take(MOST_RIVALS).find(|&it| !self.has_rival_of(it))
     }
 
+    /// The slot of the lowest block whose descent ends at `end`, which is its child.
+    pub fn child_of(&self, end: Block) -> Option<u64> {
+        let mut later = self.blocks.range(end.slot..);
+        later.find(|(_, it)| it.end.is_some_and(|it| it.usual == end)).map(|(&slot, _)| slot)
+    }
+
     /// Whether the slot is older than every block that its seat may go on from.
     pub fn is_before_first(&self, slot: u64) -> bool {
         let seat = self.seats.of(slot);

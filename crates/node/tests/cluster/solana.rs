@@ -434,30 +434,69 @@ async fn a_parent_that_comes_after_the_block_whose_marker_names_it_is_not_missin
     until("nothing is missing or owed", || missing().is_none()).await;
 }
 
-/// Bug 12202.
+/// Gives the node these sets, and waits until it has judged them.
+async fn give(node: &Node, led: &Led, sets: std::ops::Range<usize>) {
+    for set in sets {
+        // The host is told that a second version was not taken.
+        _ = node.submit_fragments(part_of(led, set..set + 1).fragments()).await;
+        node.flush().await.unwrap();
+    }
+}
+
+/// Gives the node so many blocks on top of `parent`, and returns its events up to the last of them.
+async fn go_on(node: &Node, parent: Led, count: u64, quirks: Quirks<'_>) -> Vec<Kind> {
+    let mut head = parent;
+    for _ in 0..count {
+        head = Led::new(head.block.slot + 1, Some(&head), quirks);
+        node.submit_fragments(head.block.fragments()).await.unwrap();
+        node.flush().await.unwrap();
+    }
+    events_until(node, |it| matches!(it, Kind::Block(it) if it.slot == head.block.slot)).await
+}
+
+fn conflicts(events: &[Kind]) -> usize {
+    events.iter().filter(|it| matches!(it, Kind::Conflict(_))).count()
+}
+
+const TOWER: Quirks =
+    Quirks { moves_to: None, breaks_at: &[], more_sets: 1, version: 1, lacks_header: true };
+
+/// Bugs 12202 and 13303. The node has all of the discarded block or a part, or hears it after the new one.
 #[tokio::test]
-async fn a_tower_slots_other_version_accuses_nobody_until_the_chain_goes_on_under_tower() {
-    for goes_on_under_tower in [false, true] {
-        let (mut rig, slot) = (solana_rig(1), TIP - 20);
+async fn a_feed_alone_gives_the_block_that_the_switch_makes_again_and_accuses_nobody() {
+    for (before, more_sets, after) in
+        [(0..4, 3, 0..0), (0..4, 0, 0..0), (0..2, 1, 0..0), (1..4, 1, 0..0), (0..0, 1, 0..4)]
+    {
+        let (mut rig, slot) = (solana_rig(1), TIP - 30);
         start_all(&mut rig).await;
         let node = &rig.nodes[&0];
-        let tower = Quirks { lacks_header: true, ..Quirks::default() };
-        let discarded = Led::new(slot, None, tower);
-        node.submit_fragments(discarded.block.fragments()).await.unwrap();
-        let until_block =
-            |last| events_until(node, move |it| matches!(it, Kind::Block(it) if it.slot == last));
-        until_block(slot).await;
-        let remade = Led::new(slot, None, Quirks { more_sets: 2, ..Quirks::default() });
-        _ = node.submit_fragments(remade.block.fragments()).await;
-        let quirks = Quirks { lacks_header: goes_on_under_tower, ..Quirks::default() };
-        let mut is_accused = Vec::new();
-        for later in [1, 10, 11].map(|nth| slot + nth) {
-            node.flush().await.unwrap();
-            node.submit_fragments(Led::new(later, None, quirks).block.fragments()).await.unwrap();
-            let events = until_block(later).await;
-            let accuses = |it: &Kind| matches!(it, Kind::Conflict(it) if it.slot == slot);
-            is_accused.push(events.iter().any(accuses));
-        }
-        assert_eq!([is_accused[0], is_accused[2]], [false, goes_on_under_tower]);
+        let genesis = Led::new(slot - 1, None, TOWER);
+        let genesis = Led { id: genesis.block.id(), ..genesis };
+        let discarded = Led::new(slot, Some(&genesis), TOWER);
+        let remade = Led::new(slot, Some(&genesis), Quirks { more_sets, ..Quirks::default() });
+        let (id, bytes) = (remade.id, remade.block.bytes.clone());
+        give(node, &genesis, 0..4).await;
+        give(node, &discarded, before.clone()).await;
+        give(node, &remade, 0..more_sets + 3).await;
+        give(node, &discarded, after).await;
+        assert_eq!(conflicts(&go_on(node, remade, 20, Quirks::default()).await), 0, "{before:?}");
+        let late_blocks = || node.status().chain.unwrap().late_blocks;
+        until("it is logged", || before.is_empty() || late_blocks() == 1).await;
+        assert!(node.fetch_block(slot, id).await.unwrap().pieces.concat() == bytes);
+        assert!(node.status().conflicts.values().all(|&count| count == 0), "{before:?}");
     }
+}
+
+/// Bug 13301.
+#[tokio::test]
+async fn a_version_with_a_header_is_a_conflict_and_replaces_nothing_if_the_chain_stays_under_tower()
+{
+    let (mut rig, slot) = (solana_rig(1), TIP - 30);
+    start_all(&mut rig).await;
+    let (node, tower) = (&rig.nodes[&0], Led::new(slot, None, TOWER));
+    let id = tower.block.id();
+    give(node, &tower, 0..4).await;
+    give(node, &Led::new(slot, None, Quirks::default()), 0..3).await;
+    assert!(conflicts(&go_on(node, tower, 12, TOWER).await) > 0);
+    node.fetch_block(slot, id).await.unwrap();
 }

@@ -62,8 +62,7 @@ impl Sequencer {
         let closed_first = links.firsts.get(&child);
         let (parent, named) = (first.and_then(|it| Some((it.parent_slot()?, it.chained_root))))
             .or(closed_first.map(|it| (it.parent, Tag::of(&it.id))))?;
-        // A discarded Tower block still names its parent's discarded version.
-        (!self.may_be_remade(parent)).then_some(())?;
+        (!self.may_be_remade_parent(parent)).then_some(())?;
         let last = self.slots.get(&parent).and_then(Slot::undisputed_end);
         let closed_last = links.lasts.get(&parent);
         let id = last.map(|it| it.root).or(closed_last.map(|it| Tag::of(&it.id)));

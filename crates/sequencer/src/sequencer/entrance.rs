@@ -31,7 +31,7 @@ use super::{SET_OVERHEAD_BYTES, Sequencer, Store, Turn};
 pub enum Arrival {
     /// The block that follows is another version than the one of which this slot has a torn set.
     RivalOfTorn(u64),
-    /// The block that follows has an Alpenglow header, and this slot's logged first set has none.
+    /// The block that follows has an Alpenglow header, and most of the newest blocks descend from it.
     Remade(u64),
     /// The next set of a whole block. The set at index 0 starts the block.
     Set {
@@ -128,6 +128,11 @@ impl Sequencer {
             self.disown_if_doubted(slot, turn);
             self.want_if_recalled(slot, turn);
         }
+        if (self.is_retired(slot) || self.wants_late(slot))
+            && self.holds_back(kind, key, proof.fragments(), turn)
+        {
+            return;
+        }
         let is_new = match self.slots.get(&slot) {
             _ if kind == ConflictKind::ParentRoot => {
                 self.late.links.is_reported(slot) != Some(true)
@@ -141,7 +146,6 @@ impl Sequencer {
                 self.wants_late(slot) && kind.abandons()
             }
             None if kind == ConflictKind::ChainBreak => false,
-            None if self.may_be_of_switch(proof) => false,
             None if self.wants_late(slot) => true,
             None => self.is_retired(slot) && !self.late.has_conflict(slot),
         };

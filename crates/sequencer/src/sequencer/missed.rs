@@ -238,6 +238,7 @@ impl Sequencer {
             _ if covers && event.slot().is_some_and(|slot| self.is_retired(slot)) => {}
             Event::Block { slot, id, parent_slot, parent_id, alpenglow, .. }
             | Event::Late { slot, id, parent_slot, parent_id, alpenglow } => {
+                self.switch.note_block(slot, alpenglow.is_some());
                 alpenglow.inspect(|ids| self.accept_alpenglow_id(Block::new(slot, &ids.id)));
                 let starts_chain = parent_id == Root::default() && self.lowest_seen() == Some(slot);
                 // The parent's id may have been forgotten since it was held against this link.

@@ -1,76 +1,120 @@
 //! Solana's switch from Tower to Alpenglow, at which honest leaders sign two versions of a slot.
 //!
 //! Validators agree on a last Tower block and discard the later ones. Those slots are then made again, with
-//! Alpenglow's headers. One fragment seldom shows whether its block has a header, so a conflict in a Tower slot
-//! may be such a block's first sign. The slot is then *in doubt*: it delivers nothing, and its proof is held back.
+//! Alpenglow's headers. Any leader can sign such a pair too, so only the rest of the chain can say which it was.
+//! While the chain is under Tower, and just after, a conflict that the switch could explain is held back:
 //!
-//! | What comes next | The slot |
+//! | Most of the next blocks | The slot |
 //! | --- | --- |
-//! | A whole version with a header | takes that in place of its own, and nobody is accused |
-//! | A conflict that the switch can't explain, or a later Tower block | has its conflict |
-//! | A later block with a header | loses its proof, and goes on waiting for that version |
+//! | have no header | has its conflict |
+//! | have a header | accuses nobody, and takes the version that they descend from in place of its own |
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use keelway_fragment::alpenglow::may_be_of_header_set;
 use keelway_fragment::{FragmentBuf, SetKey};
-use keelway_types::{
-    AbandonReason, CheckedProof, ConflictKind, Record, Rules, SlotSet, Tag, pick_proof,
-};
+use keelway_types::{AbandonReason, CheckedProof, ConflictKind, Record, Rules, pick_proof};
 
+use super::row::Logged;
+use super::slot::Slot;
 use super::{Arrival, Sequencer, Turn};
 
 /// A leader that hears late of the switch may finish its turn under Tower, and so may the next.
 const LAGGING_SLOTS: u64 = 8;
+/// How far past the newest Tower block that the node has there may be others.
+const UNSEEN_SLOTS: u64 = 64;
 /// Far more slots than a switch discards. Past this, the oldest is forgotten.
 const MOST_DOUBTS: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Switch {
+    /// For each of the 16 newest blocks, newest last, whether it has no header and whether it has one.
+    towers: u16,
+    headers: u16,
+    newest: u64,
+    first_header: Option<u64>,
+    /// The newest Tower block, but for any that came once the chain had left Tower.
+    last_tower: Option<u64>,
     doubts: BTreeMap<u64, Doubt>,
     /// The slot whose held proof is being reported.
     reporting: Option<u64>,
-    /// The slots that have taken a version with a header. A peer may still show their proofs.
-    remade: SlotSet,
 }
 
 struct Doubt {
     /// `None` once the chain has gone on under Alpenglow.
     proof: Option<CheckedProof>,
-    /// A block past this slot shows which protocol the chain has gone on under.
-    newest_before: u64,
+    /// No block up to this slot shows how the chain has gone on.
+    undecided_until: u64,
+    /// The slot's logged sets may be a discarded block's, or two blocks', so it delivers no more.
+    is_paused: bool,
+}
+
+impl Switch {
+    /// Takes each block's event, also at a restart.
+    pub fn note_block(&mut self, slot: u64, has_header: bool) {
+        if slot > self.newest {
+            self.newest = slot;
+            self.towers = self.towers << 1 | u16::from(!has_header);
+            self.headers = self.headers << 1 | u16::from(has_header);
+        }
+        if has_header {
+            self.first_header = Some(self.first_header.map_or(slot, |first| first.min(slot)));
+        } else if self.is_under_tower() || Some(slot) < self.first_header {
+            self.last_tower = self.last_tower.max(Some(slot));
+        }
+    }
+
+    fn is_under_tower(&self) -> bool {
+        self.towers.count_ones() >= self.headers.count_ones()
+    }
+}
+
+impl Slot {
+    fn has_header(&self) -> bool {
+        self.rows.get(0).is_some_and(|row| row.logged == Logged::Whole)
+            && !self.lacks_header
+            && !self.has_unnamed_set
+    }
 }
 
 impl Sequencer {
-    /// The slots that may have been made again under Alpenglow. Only that whole block can tell.
+    /// The slots that deliver no more, since they may have been made again under Alpenglow.
     pub fn slots_in_doubt(&self) -> impl Iterator<Item = u64> {
-        self.switch.doubts.keys().copied()
+        self.switch.doubts.iter().filter(|(_, it)| it.is_paused).map(|(&slot, _)| slot)
     }
 
     pub(super) fn is_in_doubt(&self, slot: u64) -> bool {
-        self.switch.doubts.contains_key(&slot)
+        self.switch.doubts.get(&slot).is_some_and(|it| it.is_paused)
+    }
+
+    /// Whether the chain has left Tower, and may have discarded a block of this slot.
+    pub fn may_be_remade(&self, slot: u64) -> bool {
+        self.may_have_tower_version(slot) && !self.switch.is_under_tower()
+    }
+
+    fn may_have_tower_version(&self, slot: u64) -> bool {
+        let is_towers = || self.slots.get(&slot).is_some_and(|it| it.lacks_header);
+        self.rules == Rules::Solana
+            && (self.switch.last_tower.is_some_and(|it| slot <= it.saturating_add(UNSEEN_SLOTS))
+                || self.switch.is_under_tower() && is_towers())
+    }
+
+    /// A discarded Tower block names the discarded version of its parent.
+    pub(super) fn may_be_remade_parent(&self, parent: u64) -> bool {
+        let has_header = self.slots.get(&parent).is_some_and(Slot::has_header);
+        self.may_be_remade(parent) || has_header && self.may_have_tower_version(parent)
     }
 
     /// Every later set of the other version conflicts too, and each proof would cost a read of the log.
     pub(super) fn adds_nothing_to_doubt(&self, kind: ConflictKind, key: SetKey) -> bool {
-        self.is_in_doubt(key.slot) && key.index > 0 && kind != ConflictKind::BadSet
+        let doubt = self.switch.doubts.get(&key.slot);
+        doubt.is_some_and(|it| it.is_paused || kind != ConflictKind::ChainBreak)
+            && key.index > 0
+            && kind != ConflictKind::BadSet
     }
 
-    /// Whether a closed slot's proof adds nothing to a doubt that it has or had.
-    pub(super) fn may_be_of_switch(&self, proof: &CheckedProof) -> bool {
-        let slot = proof.key().slot;
-        (self.is_in_doubt(slot) || self.may_be_remade(slot))
-            && may_be_of_two_blocks(proof.kind(), proof.fragments())
-    }
-
-    /// The log says only that a slot's block was replaced in an earlier run, and not why.
-    pub(super) fn may_be_remade(&self, slot: u64) -> bool {
-        self.rules == Rules::Solana
-            && (self.switch.remade.contains(slot) || self.late.new_leader_at(slot).is_some())
-    }
-
-    /// Puts the slot in doubt if the switch could explain the conflict that these fragments show. Returns whether it did.
+    /// Holds back the conflict that these fragments show, if the switch could explain it. Returns whether it did.
     pub(super) fn holds_back(
         &mut self,
         kind: ConflictKind,
@@ -78,30 +122,27 @@ impl Sequencer {
         fragments: &[FragmentBuf],
         turn: &mut Turn<'_>,
     ) -> bool {
-        if self.rules != Rules::Solana || self.switch.reporting == Some(slot) {
+        if !self.may_have_tower_version(slot) || self.switch.reporting == Some(slot) {
             return false;
         }
-        let Some(state) = self.slots.get(&slot) else { return false };
-        let proof = pick_proof(kind, slot, fragments);
-        let kept = state.claim(0).map(|first| first.root);
-        let mut rivals = (fragments.iter().map(FragmentBuf::view))
-            .filter(|it| it.key().index == 0 && Some(Tag::of(&it.root())) != kept);
-        if !state.lacks_header
-            || state.conflicts.iter().any(|kind| kind.abandons())
-            || !may_be_of_two_blocks(kind, &proof)
-            || !rivals.all(may_be_of_header_set)
+        let (state, proof) = (self.slots.get(&slot), pick_proof(kind, slot, fragments));
+        let has_header = state.is_some_and(Slot::has_header);
+        if state.is_some_and(|it| it.conflicts.iter().any(|kind| kind.abandons()))
+            || !may_be_of_two_protocols(kind, &proof, fragments, has_header)
         {
             self.switch.doubts.extract_if(slot..=slot, |_, _| kind.abandons()).for_each(drop);
             return false;
         }
+        // A block with a header can do without the Tower sets that it has not taken in.
+        let is_paused = !has_header || kind == ConflictKind::ChainBreak;
         // Its later sets are logged unchecked, so a restart must check them.
-        if state.may_complete() && !self.parked.contains(&slot) {
+        if state.is_some_and(Slot::may_complete) && !self.parked.contains(&slot) {
             self.append(Record::Parked { slot }, Bytes::new(), turn);
         }
-        let newest_before =
-            self.slots.numbers().last().unwrap_or(slot).saturating_add(LAGGING_SLOTS);
-        let proof = CheckedProof::new(kind, slot, proof);
-        self.switch.doubts.entry(slot).or_insert(Doubt { proof, newest_before });
+        let undecided_until = self.switch.newest.max(slot).saturating_add(LAGGING_SLOTS);
+        let doubt =
+            Doubt { proof: CheckedProof::new(kind, slot, proof), undecided_until, is_paused };
+        self.switch.doubts.entry(slot).or_insert(doubt).is_paused |= is_paused;
         if self.switch.doubts.len() > MOST_DOUBTS {
             self.switch.doubts.pop_first();
         }
@@ -110,40 +151,57 @@ impl Sequencer {
 
     /// Runs when this slot's block is complete.
     pub(super) fn decide_doubts(&mut self, block: u64, turn: &mut Turn<'_>) {
-        let due = self.switch.doubts.values_mut().filter(|it| it.newest_before < block);
+        let (is_under_tower, is_towers) =
+            (self.switch.is_under_tower(), self.switch.towers & 1 == 1);
+        let is_due = |it: &&mut Doubt| it.undecided_until < block && is_under_tower == is_towers;
+        let due = self.switch.doubts.values_mut().filter(is_due);
         let proofs = Vec::from_iter(due.filter_map(|it| it.proof.take()));
-        if proofs.is_empty() || self.slots.get(&block).is_some_and(|it| !it.lacks_header) {
-            return;
-        }
-        for proof in proofs {
-            self.switch.doubts.remove(&proof.key().slot);
-            self.switch.reporting = Some(proof.key().slot);
+        for proof in proofs.into_iter().filter(|_| is_under_tower) {
+            let slot = proof.key().slot;
+            self.switch.doubts.remove(&slot);
+            self.switch.reporting = Some(slot);
             self.take(Arrival::Proof(proof), turn.now, turn.store);
+            // What was passed over meanwhile is checked now, and the slot goes on if nothing abandons it.
+            if let Some(state) = self.slots.get(&slot).filter(|it| it.may_complete()) {
+                let keys = Vec::from_iter(state.claims_from(0).map(|claim| claim.key));
+                self.check_against_others(&keys, turn);
+                self.backlog.push(slot, 1, ());
+            }
+            self.switch.reporting = None;
         }
-        self.switch.reporting = None;
     }
 
-    /// Lets the next late block take the place of the slot's Tower version. Returns whether it may.
+    /// Lets the next late block take the place of the slot's version. Returns whether it may.
     pub(super) fn make_way_for_remade(&mut self, slot: u64, turn: &mut Turn<'_>) -> bool {
-        self.close_now(slot, AbandonReason::Expired, turn);
-        self.switch.doubts.remove(&slot);
-        self.switch.remade.insert(slot);
-        let oldest = self.switch.remade.start_of_newest_runs(MOST_DOUBTS);
-        self.switch.remade.remove_run(0..oldest);
-        if self.is_retired(slot) && !self.late.wanted.contains(slot) {
-            self.replacing = Some(slot);
+        if self.may_be_remade(slot) {
+            self.close_now(slot, AbandonReason::Expired, turn);
+            self.switch.doubts.remove(&slot);
+            if self.is_retired(slot) && !self.late.wanted.contains(slot) {
+                self.replacing = Some(slot);
+            }
         }
-        self.wants_late(slot)
+        self.may_be_remade(slot) && self.wants_late(slot)
     }
 }
 
-/// Whether two blocks that each keep the rules could give this proof. Sets that are chained to each other, or
-/// past the first set to the same one, belong to blocks with the same start.
-fn may_be_of_two_blocks(kind: ConflictKind, proof: &[FragmentBuf]) -> bool {
+/// Whether a Tower block and one with a header could give this proof, which is picked from `all` that is known of
+/// its sets. Sets that are chained to each other, or past the first set to the same one, have the same start.
+fn may_be_of_two_protocols(
+    kind: ConflictKind,
+    proof: &[FragmentBuf],
+    all: &[FragmentBuf],
+    has_header: bool,
+) -> bool {
     let [a, b] = proof else { return false };
     let (a, b) = (a.view(), b.view());
+    let may_be_header = [a, b].iter().filter(|it| it.key().index == 0).any(|first| {
+        let root = first.root();
+        all.iter().map(FragmentBuf::view).filter(|it| it.root() == root).all(may_be_of_header_set)
+    });
     match kind {
-        ConflictKind::Equivocation => a.key().index == 0 || a.chained_root() != b.chained_root(),
+        ConflictKind::Equivocation if a.key().index == 0 => has_header || may_be_header,
+        ConflictKind::Equivocation => a.chained_root() != b.chained_root(),
+        ConflictKind::ChainBreak => has_header || may_be_header,
         ConflictKind::PastEnd | ConflictKind::Parent => {
             *a.chained_root() != b.root() && *b.chained_root() != a.root()
         }

@@ -1,7 +1,6 @@
 //! Holds a late block against what the log has of its slot.
 
-use keelway_fragment::alpenglow::Edges;
-use keelway_fragment::{Fragment, FragmentBuf, Root, SignedSet, WholeSet};
+use keelway_fragment::{Fragment, FragmentBuf, SignedSet, WholeSet};
 use keelway_ledger::{Key, LedgerError, Logged, Order, Signers, split_damage};
 use keelway_log::{BLOCK_BYTES, LogError, LogReader, Position};
 use keelway_sequencer::Arrival;
@@ -57,20 +56,9 @@ impl Archive {
 }
 
 impl LateCheck {
-    /// For a block with an Alpenglow header, whose first set has this root. Solana's switch from Tower has honest leaders make a slot again, so
-    /// a logged version without a header says nothing against it. Returns whether it has no other.
-    pub fn pass_over_tower_version(&mut self, root: &Root) -> bool {
-        let lacks_header = |first: &LoggedClaim| {
-            let set =
-                self.reader.blob(first.position).ok().and_then(|it| WholeSet::from_image(it).ok());
-            set.is_some_and(|set| !Edges::of(&set).has_header())
-        };
-        let is_other_first =
-            |it: &&LoggedClaim| it.index == 0 && it.is_whole && it.root != Tag::of(root);
-        let mut firsts = self.logged.iter().filter(is_other_first).peekable();
-        let is_towers = firsts.peek().is_some() && firsts.all(lacks_header);
-        self.logged.retain(|_| !is_towers);
-        is_towers
+    /// For a block that is to take the place of whatever the log has.
+    pub fn pass_over_all(&mut self) {
+        self.logged.clear();
     }
 
     /// What the ledger must log for the block's next set. It may wait for the disk.

@@ -38,6 +38,7 @@ pub struct Draft {
     /// Locked while the disk is waited for. `None` once it is finished.
     work: Mutex<Option<Work>>,
     wanted: Mutex<Option<Root>>,
+    is_remade: bool,
 }
 
 /// Where a block's sets come from, in either pass.
@@ -146,6 +147,11 @@ impl Drafts {
         self.draft(block, leader, true)
     }
 
+    /// The same for a block that Solana's switch to Alpenglow has made again, and that the chain descends from.
+    pub fn for_remade(&self, block: BlockName, leader: PublicKey) -> Draft {
+        Draft { is_remade: true, ..self.for_log(block, leader) }
+    }
+
     /// The block in memory, if these `images` alone make it whole. They are last first.
     pub fn of_images(
         &self,
@@ -213,7 +219,7 @@ impl std::fmt::Debug for Draft {
 impl Draft {
     fn new(source: Source, leader: PublicKey, work: Work) -> Self {
         let (id, wanted) = (work.check.id, Mutex::new(work.wanted()));
-        Self { source, id, leader, wanted, work: Mutex::new(Some(work)) }
+        Self { source, id, leader, wanted, work: Mutex::new(Some(work)), is_remade: false }
     }
 
     /// The root of the next set. `None` once no further set is of any use.
@@ -243,12 +249,15 @@ impl Draft {
         let is_rival = torn_sets(self.source.drafts.archive.reader()).any(|(_, torn)| {
             torn.key.slot == self.slot() && work.sets.iter().all(|set| *set.root != torn.root)
         });
-        let header_root = work.check.header_root();
+        let is_remade = self.is_remade && work.check.alpenglow().is_some();
         let Found { sets, mut parts, .. } = work.finish(self.source.clone())?;
         let check = self.source.drafts.archive.check_late(self.slot());
         let mut check = check.map_err(Unfound::DamagedLog)?;
-        let first = match header_root.is_some_and(|it| check.pass_over_tower_version(&it)) {
-            true => Some(Ok(Arrival::Remade(self.slot()))),
+        let first = match is_remade {
+            true => {
+                check.pass_over_all();
+                Some(Ok(Arrival::Remade(self.slot())))
+            }
             false => is_rival.then(|| Ok(Arrival::RivalOfTorn(self.slot()))),
         };
         let mut read = BytesMut::new();
@@ -310,6 +319,9 @@ impl Draft {
     /// Adds what it lacks of a whole block that one of Solana's validators gave. It waits for the disk.
     pub fn add_download(&self, giver: PublicKey, sets: &[ProvenData]) {
         let Some(work) = &mut *self.work.lock() else { return };
+        if work.check.has_guess() && work.wanted().is_some() {
+            work.begin_again(&self.source.drafts.archive);
+        }
         let may_guess = work.guessers.may_guess(Some(&giver));
         for set in sets.iter().rev() {
             match set.signed() {

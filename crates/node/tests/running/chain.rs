@@ -208,6 +208,35 @@ async fn damage_to_an_old_segment_hides_no_missing_ancestor_after_a_restart() {
     wait_for(&rig.start(), |it| chain(it).missing_ancestor == Some(missing));
 }
 
+/// Bug 11062.
+#[tokio::test]
+async fn history_names_a_conflict_whose_proof_is_damaged() {
+    let rig = Rig::new(1);
+    let node = Node::start(rig.settings.clone()).unwrap();
+    node.set_tip(Some(TIP));
+    node.submit_fragments(rig.block(TIP, 1).fragments()).await.unwrap();
+    node.flush().await.unwrap();
+    let rival = crate::rig::Block::signed_by(&rig.leader, TIP, 1, 5).sets[0].fragments[0].clone();
+    rig.send(&node, &[&rival]);
+    crate::rig::events_until(&node, |it| matches!(it, keelway_node::proto::Kind::Conflict(_)))
+        .await;
+    node.stop().unwrap();
+
+    let path = rig.settings.data_dir.join("log/0000000000.segment");
+    let mut bytes = std::fs::read(&path).unwrap();
+    // The commit's copy comes earlier in the file.
+    let at = bytes.windows(32).rposition(|it| *it == rival[500..532]).unwrap();
+    bytes[at] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    let node = Node::start(rig.settings.clone()).unwrap();
+    node.set_tip(Some(TIP + 1));
+    wait_for(&node, |it| it.ready);
+    let item = node.history(TIP, TIP).unwrap().next().await.unwrap();
+    let Some(HistoryItem::Block(found)) = item else { panic!("no block") };
+    let conflict = found.conflict.map(|it| (it.kind, it.proof.len()));
+    assert_eq!(conflict, Some(("equivocation".into(), 0)));
+}
+
 /// Bug 8008.
 #[tokio::test]
 async fn a_hole_is_needed_only_by_a_host_or_by_a_follower_that_reaches_it() {

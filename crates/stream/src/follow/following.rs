@@ -110,7 +110,9 @@ impl Following {
     ) -> Result<Self, Refusal> {
         let (tip, start) = (present.tip, present.live_from());
         let unproven_tip = tip.filter(|_| has.lowest_slot().is_none() && start < tip);
-        Ok(Self { unproven_tip, ..Self::new(archive, previews, has, start, now)? })
+        let mut following = Self { unproven_tip, ..Self::new(archive, previews, has, start, now)? };
+        following.gate.seats = present.seats;
+        Ok(following)
     }
 
     /// Gives a slot below this one only if the log gets more of it. Call it before the first poll.

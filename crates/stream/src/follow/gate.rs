@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_ancestry::NO_ID;
+use keelway_ancestry::{NO_ID, Seats};
 use keelway_fragment::{PublicKey, Root};
 use keelway_proto::{
     Abandoned, Begun, Block, BlockName, Conflict, FollowEvent, FollowKind, Inventory, Missing,
@@ -37,6 +37,8 @@ pub struct Gate {
     has: Inventory,
     /// For the parents that `has` lacks.
     pub searches: Searches,
+    /// The chain's, each of which may begin with a block of its own.
+    pub seats: Seats,
     leader_of: Box<dyn Fn(u64) -> Option<PublicKey> + Send>,
     events: Vec<FollowEvent>,
     event_bytes: usize,
@@ -53,7 +55,8 @@ impl Gate {
         for ((slot, _), parent) in has.blocks().filter(|&(it, parent)| lacks(&has, it.0, parent)) {
             searches.want(parent, &[leader_of(slot)], now);
         }
-        Self { has, searches, leader_of: Box::new(leader_of), events: Vec::new(), event_bytes: 0 }
+        let (seats, leader_of) = (Seats::ONE, Box::new(leader_of));
+        Self { has, searches, seats, leader_of, events: Vec::new(), event_bytes: 0 }
     }
 
     /// What the consumer will have once it has had all events so far.
@@ -171,9 +174,12 @@ impl Gate {
 
     /// Names the ancestors and damaged slots that are overdue, but for slots in which one `may_be_here` already.
     pub fn tell_missing(&mut self, may_be_here: impl Fn(u64) -> bool, now: Duration) {
-        let oldest_slot = self.has.blocks().next().map_or(u64::MAX, |(block, _)| block.0);
-        // Below the oldest block, zeros may mean that the chain starts there.
-        let may_be_start = |(slot, id)| id == NO_ID && slot < oldest_slot;
+        // Below its seat's oldest block, zeros may mean that the seat starts there.
+        let may_be_start = |(slot, id)| {
+            let mut older =
+                self.has.blocks().map(|(block, _)| block.0).take_while(|&it| it <= slot);
+            id == NO_ID && !older.any(|it| self.seats.of(slot).may_have_one_of(it..it + 1))
+        };
         let must_wait = |block: BlockName, is_ancestor| {
             is_ancestor && may_be_start(block) || may_be_here(block.0)
         };

@@ -199,6 +199,22 @@ fn a_parent_that_is_named_by_zeros_is_missing_only_in_an_empty_slot_in_mid_chain
     assert_eq!(missing(&mut gate_for(gate.has()), MISSING_AFTER), [19, 29]);
 }
 
+/// Bug 11058.
+#[test]
+fn a_seat_that_begins_after_another_lacks_no_parent() {
+    let mut gate = gate_for(&Inventory::from_slot(0));
+    gate.seats = keelway_types::Seats::ONE.then(0, 2);
+    for slot in [10, 13, 20] {
+        let block = block((slot, [1; 32]), (slot - 2, [0; 32]));
+        gate.offer_range(Range { slot, end: 1, root: block.id.clone(), ..Range::default() }, None);
+        assert!(gate.offer_block(block, START));
+    }
+    gate.take_events();
+    gate.tell_missing(|_| false, MISSING_AFTER);
+    let missing = gate.take_events().into_iter().filter_map(|event| event.kind?.slot());
+    assert_eq!(Vec::from_iter(missing), [18]);
+}
+
 #[test]
 fn the_longest_list_fits_one_message_and_a_bad_one_is_refused() {
     let slots = u64::MAX - MOST_ENTRIES as u64..u64::MAX;

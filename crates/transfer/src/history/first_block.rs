@@ -21,10 +21,13 @@ pub struct FirstBlock {
 }
 
 impl FirstBlock {
-    /// Whether a block of `other` shows that this one does not start a chain.
+    /// Whether a block of `other` shows that this one does not start its seat's chain. Another seat may have begun earlier.
     pub(super) fn comes_after(self, other: u64) -> bool {
-        let is_of_seat = self.seats.of(self.slot).may_have_one_of(other..other.saturating_add(1));
-        other < self.slot && (other <= self.parent_slot || is_of_seat)
+        let is_in_seat_of =
+            |slot| self.seats.of(slot).may_have_one_of(other..other.saturating_add(1));
+        other < self.slot
+            && (is_in_seat_of(self.slot)
+                || other <= self.parent_slot && is_in_seat_of(self.parent_slot))
     }
 
     /// Whether a source's first page of the lower slots shows that it never had an earlier block.
@@ -56,5 +59,20 @@ impl<S: Sources> History<S> {
             asked.map(|number| ask(&self.store, number, &sources[number], once(0..slot).collect()));
         let answers = try_join_all(Vec::from_iter(asks)).await?;
         Ok(answers.into_iter().all(|answer| answer.listing.is_ok_and(|it| first.is_first_in(&it))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 11058.
+    #[test]
+    fn a_seat_may_begin_rounds_after_another() {
+        let first = FirstBlock { slot: 13, parent_slot: 11, seats: Seats::ONE.then(0, 2) };
+        assert_eq!(
+            [8, 9, 10, 11, 12].map(|it| first.comes_after(it)),
+            [false, true, false, true, false]
+        );
     }
 }

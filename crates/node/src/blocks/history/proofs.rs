@@ -45,6 +45,7 @@ impl Proofs {
 
     /// The first proof of the slot that a source gives, if possible one that ends the slot. Each slot's is given once.
     /// It fails if the log has one that it can't read just now, and no peer makes up for that.
+    /// If damage has taken it, the conflict comes without a proof, and without its set.
     pub async fn fetch(
         &self,
         node: &NodeHandle,
@@ -60,7 +61,7 @@ impl Proofs {
         for (source, kind) in sources {
             let proof = match source {
                 None => read_logged(node, slot, kind).await.unwrap_or_else(|error| {
-                    unread = Some(error).filter(LedgerError::is_temporary);
+                    unread = Some((error, kind));
                     None
                 }),
                 Some(_) if self.failures.lock().get(&source) >= Some(&MOST_FAILURES) => continue,
@@ -76,7 +77,14 @@ impl Proofs {
             let proof = proof.fragments().iter().cloned().map(Bytes::from_owner).collect();
             return Ok(Some(proto::Conflict { maybe_had, ..conflict_of(slot, set, kind, proof) }));
         }
-        unread.map_or(Ok(None), |error| Err(fetch::unreadable(error)))
+        match unread {
+            Some((error, _)) if error.is_temporary() => Err(fetch::unreadable(error)),
+            Some((_, kind)) => {
+                let unproven = conflict_of(slot, 0, kind, Vec::<Bytes>::new());
+                Ok(Some(proto::Conflict { maybe_had: true, ..unproven }))
+            }
+            None => Ok(None),
+        }
     }
 }
 

@@ -283,6 +283,8 @@ impl<'a> Scan<'a> {
             let commit = self.bytes(start, len)?;
             match faulty.mend(&commit) {
                 Some(commit_copy) => self.add_commit_copy(offset, commit_copy),
+                // A commit that is known to be durable is not discarded, and its sound records stay readable.
+                None if start < self.durable_end => {}
                 None if commit.len() >= len && faulty.is_damaged(start, &commit) => {
                     return Err(file.folder.damaged(file.at(start)));
                 }

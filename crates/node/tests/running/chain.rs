@@ -224,9 +224,10 @@ async fn history_names_a_conflict_whose_proof_is_damaged() {
 
     let path = rig.settings.data_dir.join("log/0000000000.segment");
     let mut bytes = std::fs::read(&path).unwrap();
-    // The commit's copy comes earlier in the file.
-    let at = bytes.windows(32).rposition(|it| *it == rival[500..532]).unwrap();
-    bytes[at] ^= 1;
+    // The commit's copy has the proof too.
+    while let Some(at) = bytes.windows(32).position(|it| *it == rival[100..132]) {
+        bytes[at] ^= 0xff;
+    }
     std::fs::write(path, bytes).unwrap();
     let node = Node::start(rig.settings.clone()).unwrap();
     node.set_tip(Some(TIP + 1));

@@ -18,19 +18,32 @@ const MOST_ATTEMPTS: usize = 64;
 pub struct Attempt {
     /// Lets a host tell this from another node's, or from one after a wipe.
     pub name: [u8; 16],
-    /// As the first call named it.
-    pub plan: BlockPlan,
-    roots: Mutex<Vec<Root>>,
+    /// The plan that the first root was made by, and the roots. `None` until one is offered.
+    offered: Mutex<Option<(BlockPlan, Vec<Root>)>>,
 }
 
 impl Attempt {
+    /// `None` while a call may still choose any parent.
+    pub fn plan(&self) -> Option<BlockPlan> {
+        self.offered.lock().as_ref().map(|(plan, _)| *plan)
+    }
+
     /// Whether `root` may be offered for the set with this number, which follows those of the same call.
-    pub fn admits(&self, number: usize, root: Root) -> bool {
-        let mut roots = self.roots.lock();
-        if number == roots.len() {
-            roots.push(root);
+    /// A new root may not if the key has signed that set or a later one elsewhere.
+    pub fn admits(
+        &self,
+        plan: BlockPlan,
+        (number, root): (usize, Root),
+        is_signed_elsewhere: impl FnOnce() -> bool,
+    ) -> bool {
+        let mut offered = self.offered.lock();
+        if let Some(earlier) = offered.as_ref().and_then(|(_, roots)| roots.get(number)) {
+            return *earlier == root;
+        } else if is_signed_elsewhere() {
+            return false;
         }
-        roots[number] == root
+        offered.get_or_insert((plan, Vec::new())).1.push(root);
+        true
     }
 }
 
@@ -94,8 +107,7 @@ impl Begun {
     }
 
     /// The slot's attempt, which gets `name` if it is new. Store [`Self::slots`] before offering a root.
-    pub fn begin(&mut self, plan: BlockPlan, name: [u8; 16]) -> Result<Arc<Attempt>, Refusal> {
-        let slot = plan.slot;
+    pub fn begin(&mut self, slot: u64, name: [u8; 16]) -> Result<Arc<Attempt>, Refusal> {
         if let Some(attempt) = self.attempt(slot) {
             return Ok(attempt);
         } else if self.contains(slot) {
@@ -108,9 +120,18 @@ impl Begun {
         if self.attempts.len() == MOST_ATTEMPTS {
             self.attempts.pop_first();
         }
-        let attempt = Arc::new(Attempt { name, plan, roots: Mutex::default() });
+        let attempt = Arc::new(Attempt { name, offered: Mutex::default() });
         self.attempts.insert(slot, attempt.clone());
         Ok(attempt)
+    }
+
+    /// Keeps a slot from ever getting a block here. Returns false if it may have been begun already.
+    pub fn keep_empty(&mut self, slot: u64) -> bool {
+        let is_new = !self.contains(slot);
+        if is_new {
+            self.slots.insert(slot);
+        }
+        is_new
     }
 
     /// Lets go of the roots of a slot whose block the log has.
@@ -149,8 +170,7 @@ mod tests {
         let mut names = BTreeMap::new();
         for step in 0..20_000_u64 {
             let slot = (step / 10).saturating_sub(random.random_range(0..40_u64).pow(2));
-            let plan = BlockPlan { chain_version: 7, slot, parent_offset: 1, parent_id: [0; 32] };
-            match begun.begin(plan, random.random()) {
+            match begun.begin(slot, random.random()) {
                 Ok(attempt) => assert_eq!(*names.entry(slot).or_insert(attempt.name), attempt.name),
                 Err(_) => {
                     assert!(names.range(slot..).count() >= MOST_LISTED || names.contains_key(&slot))

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keelway_fragment::{
-    BlockEncoder, BlockPlan, END_OF_BLOCK, EncodedSet, PARITY_BYTES, Root, SetPlan, Signature,
+    BlockEncoder, BlockPlan, END_OF_BLOCK, EncodedSet, PARITY_BYTES, Root, SetKey, SetPlan,
+    Signature,
 };
 use keelway_proto::{MOST_BLOCK_BYTES, MOST_SETS, Refusal};
 
@@ -35,7 +36,7 @@ impl Signed {
 }
 
 pub struct Production {
-    slot: u64,
+    block: BlockPlan,
     known: Known,
     cutter: Cutter,
     encoder: BlockEncoder,
@@ -49,7 +50,7 @@ impl Production {
     pub fn new(plan: BlockPlan, known: Known) -> Self {
         let (cutter, unsigned) = Default::default();
         let encoder = BlockEncoder::new(plan);
-        Self { slot: plan.slot, known, cutter, encoder, sets: 0, unsigned, id: None }
+        Self { block: plan, known, cutter, encoder, sets: 0, unsigned, id: None }
     }
 
     /// Takes the next piece, once [`Self::cut_set`] has used up the last.
@@ -58,7 +59,12 @@ impl Production {
     }
 
     /// Makes one set, and adds its root to `to_sign` unless the log has the block. False if it needs more bytes.
-    pub fn cut_set(&mut self, to_sign: &mut Vec<Root>) -> Result<bool, Refusal> {
+    /// See [`Node::knows_set_from`](crate::Node::knows_set_from) for the second argument.
+    pub fn cut_set(
+        &mut self,
+        to_sign: &mut Vec<Root>,
+        knows_set_from: impl FnOnce(SetKey) -> bool,
+    ) -> Result<bool, Refusal> {
         let Some(Cut { payload, flags }) = self.cutter.next() else { return Ok(false) };
         let (number, is_last) = (self.sets, flags == END_OF_BLOCK);
         if number == MOST_SETS - 1 && !is_last {
@@ -70,16 +76,18 @@ impl Production {
         let plan = self.encoder.plan(SHAPE, flags);
         let root = self.encoder.root_to_sign(&plan, &payload);
         match &self.known {
-            Known::Offered(attempt) if attempt.admits(number, root) => {
+            Known::Offered(attempt)
+                if attempt.admits(self.block, (number, root), || knows_set_from(plan.key)) =>
+            {
                 self.unsigned.push_back((plan, payload, root));
                 to_sign.push(root);
             }
             Known::Logged(id) if !is_last || *id == root => {}
             Known::Offered(_) | Known::Logged(_) => {
                 return Err(Refusal::AlreadyBegun(format!(
-                    "slot {} was begun with other bytes, batch ends or another parent, and a \
+                    "slot {} was begun elsewhere, or with other bytes, batch ends or another parent, and a \
                      second block would be an equivocation",
-                    self.slot
+                    self.block.slot
                 )));
             }
         }
@@ -131,13 +139,13 @@ mod tests {
     ) -> (Production, Vec<Root>, Option<Refusal>) {
         let (mut production, mut roots) = (Production::new(plan, known), Vec::new());
         production.push(Bytes::copy_from_slice(block), &[], true).unwrap();
-        let last =
-            std::iter::repeat_with(|| production.cut_set(&mut roots)).find(|it| *it != Ok(true));
+        let last = std::iter::repeat_with(|| production.cut_set(&mut roots, |_| false))
+            .find(|it| *it != Ok(true));
         (production, roots, last.unwrap().err())
     }
 
     fn attempt() -> Arc<Attempt> {
-        Begun::default().begin(PLAN, [0; 16]).unwrap()
+        Begun::default().begin(PLAN.slot, [0; 16]).unwrap()
     }
 
     #[test]

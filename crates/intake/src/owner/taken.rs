@@ -4,7 +4,7 @@ use keelway_fragment::{Fragment, PartialSet, SetKey};
 
 use super::Brought;
 use super::Owner;
-use crate::shard::{State, shard_of};
+use crate::shard::{ShardSet, State, shard_of};
 
 impl Owner {
     /// Whether the owner holds an authentic fragment, or has no use for it because it has enough of
@@ -16,6 +16,19 @@ impl Owner {
         row.is_some_and(|row| row.state != State::Unfinished || row.rival_reported)
             || set
                 .is_some_and(|set| set.is_recoverable() || set.held().contains(fragment.position()))
+    }
+
+    /// Whether any authentic fragment has come of this set or a later one of its slot, even if it was dropped since.
+    /// A closed slot has forgotten its sets, so it counts as having had its first.
+    pub fn knows_set_from(&self, SetKey { slot, index }: SetKey) -> bool {
+        let has_row = |number| {
+            let shard = self.shards.lock(number);
+            shard.slots.get(&slot).is_some_and(|it| it.rows.from(index).next().is_some())
+        };
+        match self.sets.slots.contains_key(&slot) {
+            true => ShardSet::ALL.iter().any(has_row),
+            false => index == 0 && self.is_closed(slot),
+        }
     }
 
     /// Whether a set has k positions, and only waits for its turn to be recovered.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelway_api::Refusal;
 use keelway_api::proto::BlockName;
-use keelway_fragment::Schedule;
+use keelway_fragment::{Schedule, SetKey};
 use keelway_pool::Queue;
 use keelway_produce::{Fetched, Lists, Rotation};
 use keelway_types::Window;
@@ -87,6 +87,10 @@ impl keelway_produce::Node for ApiBackend {
 
     fn check_can_lead(&self) -> Result<(), Refusal> {
         self.0.check_not_observer().and_then(|()| self.0.core.feed.check_serving())
+    }
+
+    fn knows_set_from(&self, key: SetKey) -> bool {
+        self.0.core.shared.owner().knows_set_from(key)
     }
 
     fn is_stopping(&self) -> bool {

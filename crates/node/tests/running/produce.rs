@@ -350,6 +350,74 @@ async fn the_clients_note_keeps_a_wiped_node_from_getting_a_second_block_signed(
     assert_eq!(counted(&node.status()), 0);
 }
 
+async fn begin_with(rig: &Rig, begin: ProduceBegin, first: ProduceRequest) -> Call {
+    Call::open(rig, ProduceRequest { begin: Some(begin), ..first }).await
+}
+
+/// Bug 12108.
+#[tokio::test]
+async fn no_root_is_offered_for_a_slot_of_which_a_fragment_has_come() {
+    let rig = Rig::new(1);
+    let mut node = start(&rig).await;
+    let fragment = |slot, set: usize| rig.block(slot, 2).sets[set].fragments[0].clone();
+    let assert_refused = |(roots, outcome): (Vec<Bytes>, Result<Bytes, String>)| {
+        assert!(roots.is_empty() && outcome.unwrap_err().starts_with("already_begun"));
+    };
+    // It comes between the call's beginning and its first bytes.
+    let mut call = Call::begin(&rig, TIP + 2).await;
+    call.next().await.unwrap();
+    rig.send(&node, &[fragment(TIP, 0), fragment(TIP + 1, 1), fragment(TIP + 2, 1)]);
+    call.send(data(b"other", true));
+    assert_refused(call.finish(&rig.leader).await);
+    for _ in 0..2 {
+        for slot in TIP..=TIP + 2 {
+            let call = begin_with(&rig, begin(&rig, slot), data(b"other", true)).await;
+            assert_refused(call.finish(&rig.leader).await);
+        }
+        assert_eq!(leader(&rig).may_lead().await.unwrap().slot, Some(TIP + 3));
+        node.stop().unwrap();
+        node = start(&rig).await;
+    }
+}
+
+/// Bug 12505.
+#[tokio::test]
+async fn a_second_call_has_its_parent_checked_if_the_first_got_no_root() {
+    let rig = Rig::new(1);
+    let _node = start(&rig).await;
+    let id = leader(&rig).produce(TIP, None, "one").await.unwrap();
+    let on = |id: &[u8]| {
+        let parent = Some(BlockRef { slot: TIP, id: id.to_vec().into() });
+        ProduceBegin { parent, ..begin(&rig, TIP + 1) }
+    };
+    begin_with(&rig, on(&id), ProduceRequest::default()).await.next().await.unwrap();
+    let (roots, outcome) =
+        begin_with(&rig, on(&[1; 32]), data(b"two", true)).await.finish(&rig.leader).await;
+    assert!(roots.is_empty() && outcome.unwrap_err().starts_with("invalid"));
+    begin_with(&rig, on(&id), data(b"two", true)).await.finish(&rig.leader).await.1.unwrap();
+}
+
+/// Bug 12504.
+#[tokio::test]
+async fn a_first_block_names_no_slot_that_has_or_can_get_a_block() {
+    let rig = Rig::new(1);
+    let node = start(&rig).await;
+    let first = |slot| ProduceBegin { parent: None, ..begin(&rig, slot) };
+    let mut slow = begin_with(&rig, first(TIP), ProduceRequest::default()).await;
+    slow.next().await.unwrap();
+    for slot in [TIP + 1, TIP + 5] {
+        let call = begin_with(&rig, first(slot), data(b"quick", true)).await;
+        call.finish(&rig.leader).await.1.unwrap();
+    }
+    let lower = begin_with(&rig, first(TIP + 4), data(b"lower", true)).await;
+    assert!(lower.finish(&rig.leader).await.1.unwrap_err().starts_with("already_begun"));
+    slow.send(data(b"slow", true));
+    slow.finish(&rig.leader).await.1.unwrap();
+    leader(&rig).produce(TIP + 6, Some(parent(TIP + 6)), "last").await.unwrap();
+    let events = events_until(&node, is_block(TIP + 6)).await;
+    assert!(!events.iter().any(|it| matches!(it, Kind::Conflict(_))));
+}
+
 #[tokio::test]
 async fn a_damaged_note_makes_the_node_refuse_its_whole_window() {
     let rig = Rig::new(1);

@@ -31,4 +31,4 @@ The first try accused a leader all the same: a discarded Tower child names its p
 
 That try also let the slot decide alone. A rival shred put it in doubt, and any whole version with a header replaced one without. A model testing it broke that three ways within minutes: a liar could replace a final block (13301), a node that heard no rival shred never looked (13302), and a slot without its Tower first set still accused (13303). All three came from judging by one slot, which its leader controls and which any loss changes.
 
-Now the chain decides both questions. Most of the 16 newest blocks say which protocol it is under, and the missing ancestor that `status` already works out says which version to log. That takes about nine slots, once in a cluster's life.
+Now the chain decides both questions. The 32 newest blocks say which protocol it is under, and the missing ancestor that `status` already works out says which version to log. That takes about 24 slots, once in a cluster's life.

@@ -215,6 +215,11 @@ impl Feed {
         self.consumers.lowest_followed()
     }
 
+    /// The lowest slot that such a follower has been told is `missing`, and may still lack.
+    pub fn lowest_missing(&self) -> Option<u64> {
+        self.consumers.lowest_missing()
+    }
+
     pub(crate) fn present(&self) -> Present {
         self.present.get().map(|present| present()).unwrap_or_default()
     }

@@ -263,6 +263,12 @@ impl Batches for Follower {
                 ready_unix_us.extend((range.ready_unix_us > 0).then_some(range.ready_unix_us));
             }
         }
+        let missing = batch.events.iter().filter_map(|event| match &event.kind {
+            Some(FollowKind::Missing(missing)) => Some(missing.slot),
+            _ => None,
+        });
+        self.consumer
+            .note_missing(missing, self.following.as_ref().is_some_and(|it| it.lacks_ancestors()));
         Ok((batch, Receipt { consumer: self.consumer.clone(), progress, bytes: 0, ready_unix_us }))
     }
 }

@@ -36,6 +36,8 @@ pub(crate) struct Consumer {
     _in_audience: Option<Arc<()>>,
     /// The lowest slot that it wants, if it is a follower.
     follows_from: Mutex<Option<u64>>,
+    /// The lowest slot that it has been told is `missing`, until it lacks no ancestor.
+    lowest_missing: Mutex<Option<u64>>,
     /// The last batches, oldest first: all that the socket may still hold, and one more.
     written: Mutex<VecDeque<Written>>,
     latency: Arc<Latencies>,
@@ -77,6 +79,7 @@ impl Consumers {
             _permit,
             _in_audience,
             follows_from: Mutex::default(),
+            lowest_missing: Mutex::default(),
             written: Mutex::default(),
             latency,
             last_given: self.last_given.clone(),
@@ -91,9 +94,17 @@ impl Consumers {
 
     /// Clients of entries need no chain, and a reader's token must not be able to fail the status.
     pub fn lowest_followed(&self) -> Option<u64> {
+        self.lowest(|it| *it.follows_from.lock())
+    }
+
+    pub fn lowest_missing(&self) -> Option<u64> {
+        self.lowest(|it| *it.lowest_missing.lock())
+    }
+
+    fn lowest(&self, slot_of: impl Fn(&Consumer) -> Option<u64>) -> Option<u64> {
         let open = self.open.lock();
         let counted = open.iter().filter_map(Weak::upgrade).filter(|it| it.caller.steers());
-        counted.filter_map(|it| *it.follows_from.lock()).min()
+        counted.filter_map(|it| slot_of(&it)).min()
     }
 
     pub fn early_and_other(&self) -> (usize, usize) {
@@ -123,6 +134,12 @@ impl Consumers {
 impl Consumer {
     pub fn note_following(&self, from_slot: Option<u64>) {
         *self.follows_from.lock() = from_slot;
+    }
+
+    /// Takes the slots that a follower's next batch calls `missing`.
+    pub fn note_missing(&self, slots: impl Iterator<Item = u64>, lacks_ancestors: bool) {
+        let mut lowest = self.lowest_missing.lock();
+        *lowest = slots.chain(*lowest).min().filter(|_| lacks_ancestors);
     }
 
     pub fn note_given(&self, seq: u64) {

@@ -179,7 +179,7 @@ async fn note_solanas_range(
         assembly.end(slot);
         holes.forget(slot..=slot);
     } else if range.voids_earlier {
-        holes.note_marker(slot, range.start);
+        holes.note_marker(slot);
     }
 }
 

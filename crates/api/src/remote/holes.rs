@@ -7,7 +7,7 @@
 //! versions, it gives no more.
 //!
 //! A client discards what it has had of a slot when an `UpdateParent` comes, so each batch must be on its own side
-//! of that marker. No hole is passed that may hold one, and the batches before one that has been given are left out.
+//! of that marker. Until it has been given, no hole is passed that may hold it, or that it is seen to follow.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -43,15 +43,15 @@ fn end_of(part: &Part) -> BatchEnd {
 pub(super) struct Holes {
     /// By slot, first index, and whether a batch is known to begin there.
     runs: BTreeMap<(u64, u32, bool), Run>,
-    /// The data index of each slot's `UpdateParent`, once that has been given.
-    markers: BTreeMap<u64, u32>,
+    /// The slots that are known to have an `UpdateParent`, each with whether that has been given.
+    markers: BTreeMap<u64, bool>,
     /// The highest slot that has begun with an Alpenglow header, under Solana's rules.
     newest_header: Option<u64>,
 }
 
 struct Run {
     seen_at: Duration,
-    /// `None` once it has met the batches that another run gave.
+    /// `None` once it has met the batches that another run gave, or a marker.
     cutter: Option<Cutter>,
     given: Option<RangeInclusive<BatchEnd>>,
 }
@@ -82,7 +82,7 @@ impl Holes {
         begins_batch: impl Fn(u32) -> bool,
         now: Duration,
     ) -> Option<Read> {
-        if held.ending.is_some() || may_have_two_versions(held) {
+        if held.ending.is_some() || may_have_two_versions(held) || self.awaits_marker(slot) {
             return None;
         }
         let beyond = || held.ranges.iter().filter(|run| run.start > given_to);
@@ -113,18 +113,10 @@ impl Holes {
     /// Takes back a read that has [run](Read::run), and returns the batches to give, which are in a row.
     pub fn take(&mut self, read: Read) -> Vec<(Part, Vec<u8>)> {
         let Read { run: run @ (slot, ..), cutter, mut batches, marker, .. } = read;
-        match marker {
-            _ if self.markers.contains_key(&slot) => {}
-            Some(place) => {
-                batches.drain(..place);
-                let own = self.runs.remove(&run).map(|it| (run, Run { given: None, ..it }));
-                self.note_marker(slot, batches[0].0.indices.start);
-                self.runs.extend(own);
-            }
-            None if self.may_have_marker(slot) => batches.clear(),
-            None => {}
-        }
+        let marker = marker.filter(|_| !self.markers.contains_key(&slot));
+        self.markers.extend(marker.map(|_| (slot, false)));
         let met = batches.iter().position(|(part, _)| self.has_given(part));
+        let met = met.into_iter().chain(marker).min();
         batches.truncate(met.unwrap_or(usize::MAX));
         if let Some(run) = self.runs.get_mut(&run) {
             run.cutter = met.is_none().then_some(cutter);
@@ -135,9 +127,10 @@ impl Holes {
         batches
     }
 
-    fn may_have_marker(&self, slot: u64) -> bool {
-        slot.is_multiple_of(SLOTS_PER_TURN)
-            && self.newest_header.is_some_and(|it| slot <= it.saturating_add(HEADER_REACH))
+    fn awaits_marker(&self, slot: u64) -> bool {
+        let may_have_one = slot.is_multiple_of(SLOTS_PER_TURN)
+            && self.newest_header.is_some_and(|it| slot <= it.saturating_add(HEADER_REACH));
+        self.markers.get(&slot).map_or(may_have_one, |is_given| !is_given)
     }
 
     /// Notes that this slot begins with an Alpenglow header.
@@ -145,20 +138,15 @@ impl Holes {
         self.newest_header = self.newest_header.max(Some(slot));
     }
 
-    /// Call it before an `UpdateParent` at this index is given. It cancels any later batch that came before it, as
-    /// in a slot where Solana allows none, so those are given again.
-    pub fn note_marker(&mut self, slot: u64, index: u32) {
-        if !self.markers.contains_key(&slot) {
-            self.forget(slot..=slot);
-            self.markers.insert(slot, index);
-        }
+    /// Notes that the slot's ranges have got as far as its `UpdateParent`.
+    pub fn note_marker(&mut self, slot: u64) {
+        self.markers.insert(slot, true);
     }
 
-    /// Whether this batch was given from beyond a hole, or the marker that cancels it was.
+    /// Whether this batch was given from beyond a hole.
     pub fn has_given(&self, batch: &Part) -> bool {
-        let marker = self.markers.get(&batch.slot).copied().unwrap_or(0);
         let mut given = self.runs.range(runs_of(batch.slot)).flat_map(|(_, run)| &run.given);
-        (1..=marker).contains(&batch.indices.end) || given.any(|ends| ends.contains(&end_of(batch)))
+        given.any(|ends| ends.contains(&end_of(batch)))
     }
 
     /// Whether any batch of this slot was.

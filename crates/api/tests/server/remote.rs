@@ -314,10 +314,10 @@ async fn each_batch_of_entries_stays_on_its_side_of_a_marker() {
     use keelway_fragment::alpenglow::{Marker, Parent};
     type Step<'a> = (&'a [usize], &'a [usize]);
     let cases: [(u64, &[Step]); 3] = [
-        (4, &[(&[0, 2, 3, 4], &[0, 3, 4]), (&[1, 5], &[5])]),
+        (4, &[(&[0, 2, 3, 4], &[0]), (&[1, 5], &[1, 2, 3, 4, 5])]),
         (8, &[(&[0, 1, 2, 4, 5], &[0, 1, 2]), (&[3], &[3, 4, 5])]),
-        // Solana allows no marker in this slot, so its hole is passed.
-        (13, &[(&[0, 1, 2, 4, 5], &[0, 1, 2, 5]), (&[3], &[3, 4, 5])]),
+        // Solana allows no marker in this slot, but this one can be seen.
+        (13, &[(&[0, 2, 3, 4], &[0]), (&[1, 5], &[1, 2, 3, 4, 5])]),
     ];
     let (_folder, socket, _) = socket();
     let rules = keelway_types::Rules::Solana;

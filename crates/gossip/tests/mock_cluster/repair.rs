@@ -172,3 +172,25 @@ fn a_fill_pays_for_the_padding_of_its_commits() {
     let filled = (101..299 - WINDOW).filter(|&slot| sim.has_block(slot)).count();
     assert!((20..40).contains(&filled) && sim.holds == Default::default(), "{filled}");
 }
+
+/// Bug 13305.
+#[test]
+fn ended_slots_are_downloaded_down_to_the_first_that_the_log_has_no_room_for() {
+    let mut sim = Sim::new(0, &[10, 20]);
+    (101..300).for_each(|slot| sim.lead(slot, 1, |_, _| slot >= 270));
+    sim.ended = (101..270).collect();
+    let mut downloaded = HashSet::new();
+    for _ in 0..800 {
+        sim.run(10);
+        while let Some((slot, download)) = sim.gossip.take_outcome() {
+            assert_eq!(download.unwrap().into_sets().unwrap().len(), 1);
+            downloaded.insert(slot);
+            match slot > 250 {
+                true => sim.ended.remove_slots(slot..=slot),
+                false => sim.gossip.leave_up_to(slot),
+            }
+        }
+    }
+    assert!((251..270).all(|slot| downloaded.contains(&slot)), "{downloaded:?}");
+    assert!(downloaded.iter().all(|&slot| slot > 150), "{downloaded:?}");
+}

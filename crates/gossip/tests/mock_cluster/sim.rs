@@ -12,7 +12,7 @@ use keelway_repair::local::Chain;
 use keelway_repair::{Leaders, SlotView, View};
 use keelway_rpc::replies::NodeAddresses;
 use keelway_sequencer::Lacking;
-use keelway_types::Now;
+use keelway_types::{Now, SlotSet};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -59,6 +59,8 @@ pub struct Sim {
     pub ms: u64,
     pub holds: Holds,
     pub fill_limit_bytes: u64,
+    /// The slots that have ended without a block.
+    pub ended: SlotSet,
     /// What each block takes of the log, if that is measured.
     pub block_bytes: Option<u64>,
     /// When each packet was sent.
@@ -90,6 +92,7 @@ impl Sim {
             ms: 0,
             holds: Holds::default(),
             fill_limit_bytes: u64::MAX,
+            ended: SlotSet::default(),
             block_bytes: None,
             sent: Vec::new(),
             rng,
@@ -168,7 +171,7 @@ impl Sim {
         let owed = parents.filter(|&slot| slot >= FIRST && !self.has_block(slot)).collect();
         let view = View {
             tip: self.tip,
-            lacking: Lacking::new(FIRST..polled.end, complete().collect(), Default::default()),
+            lacking: Lacking::new(FIRST..polled.end, complete().collect(), self.ended.clone()),
             // A byte for each block.
             filled_bytes: complete().filter(|slot| (FIRST + 1..polled.start).contains(slot)).count()
                 as u64,

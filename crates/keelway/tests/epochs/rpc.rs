@@ -210,9 +210,26 @@ async fn the_finalized_slot_hides_no_hole_that_a_follower_needs() {
         |it: &NodeStatus| it.chain.clone().filter(|it| it.ancestor_needed)?.missing_ancestor;
     rig.until(|it| it.window.unwrap().root == Some(290) && needed(it).is_none()).await;
     let mut follower = rig.client.follow(Inventory::from_slot(280));
-    follower.next_batch().await.unwrap();
+    let mut has = Inventory::from_slot(280);
+    while has.blocks().count() < 19 {
+        let events = follower.next_batch().await.unwrap().events;
+        events.iter().flat_map(|it| &it.kind).for_each(|it| has.note(it).unwrap());
+    }
+    let reading = tokio::spawn(async move { while follower.next_batch().await.is_ok() {} });
     rig.until(|it| needed(it) == Some(283)).await;
-    drop(follower);
+
+    // Bug 13307: this follower has had that block from another node.
+    let block = keelway_client::proto::Block {
+        slot: 283,
+        id: vec![3; 32].into(),
+        parent_slot: 282,
+        parent_id: vec![0; 32].into(),
+        ..Default::default()
+    };
+    has.note(&FollowKind::Block(block)).unwrap();
+    let mut follower = rig.client.follow(has);
+    follower.next_batch().await.unwrap();
+    reading.abort();
     rig.until(|it| needed(it).is_none()).await;
 }
 

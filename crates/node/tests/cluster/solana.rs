@@ -500,3 +500,20 @@ async fn a_version_with_a_header_is_a_conflict_and_replaces_nothing_if_the_chain
     assert!(conflicts(&go_on(node, tower, 12, TOWER).await) > 0);
     node.fetch_block(slot, id).await.unwrap();
 }
+
+/// Bug 13306.
+#[tokio::test]
+async fn a_few_leaders_headers_only_delay_a_tower_conflict() {
+    let (mut rig, slot) = (solana_rig(1), TIP - 45);
+    start_all(&mut rig).await;
+    let node = &rig.nodes[&0];
+    go_on(node, Led::new(slot - 11, None, TOWER), 10, TOWER).await;
+    let tower = Led::new(slot, None, TOWER);
+    give(node, &tower, 0..4).await;
+    give(node, &Led::new(slot, None, Quirks::default()), 0..3).await;
+    let after = |nth| Led::new(slot + nth, None, Quirks::default());
+    go_on(node, after(1), 12, Quirks::default()).await;
+    let events = go_on(node, after(14), 12, TOWER).await;
+    assert!(events.iter().any(|it| matches!(it, Kind::Conflict(it) if it.slot == slot)));
+    node.fetch_block(slot, tower.block.id()).await.unwrap();
+}

@@ -24,15 +24,17 @@ use super::{Arrival, Sequencer, Turn};
 const LAGGING_SLOTS: u64 = 8;
 /// How far past the newest Tower block that the node has there may be others.
 const UNSEEN_SLOTS: u64 = 64;
+/// The chain has left Tower once three quarters of so many newest blocks have a header. One leader seldom has that share.
+const NEWEST_BLOCKS: usize = 32;
+/// A held proof is dropped only so many slots on, in case a few leaders' headers have only looked like the switch.
+const HELD_SLOTS: u64 = 256;
 /// Far more slots than a switch discards. Past this, the oldest is forgotten.
 const MOST_DOUBTS: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Switch {
-    /// For each of the 16 newest blocks, newest last, whether it has no header and whether it has one.
-    towers: u16,
-    headers: u16,
-    newest: u64,
+    /// For each of the newest blocks by slot, whether it has a header.
+    newest: BTreeMap<u64, bool>,
     first_header: Option<u64>,
     /// The newest Tower block, but for any that came once the chain had left Tower.
     last_tower: Option<u64>,
@@ -53,10 +55,9 @@ struct Doubt {
 impl Switch {
     /// Takes each block's event, also at a restart.
     pub fn note_block(&mut self, slot: u64, has_header: bool) {
-        if slot > self.newest {
-            self.newest = slot;
-            self.towers = self.towers << 1 | u16::from(!has_header);
-            self.headers = self.headers << 1 | u16::from(has_header);
+        self.newest.insert(slot, has_header);
+        if self.newest.len() > NEWEST_BLOCKS {
+            self.newest.pop_first();
         }
         if has_header {
             self.first_header = Some(self.first_header.map_or(slot, |first| first.min(slot)));
@@ -65,8 +66,15 @@ impl Switch {
         }
     }
 
+    /// Whether most of the newer half of those blocks have no header. Right after the switch, neither this nor the next holds.
     fn is_under_tower(&self) -> bool {
-        self.towers.count_ones() >= self.headers.count_ones()
+        let newer = self.newest.values().rev().take(NEWEST_BLOCKS / 2);
+        2 * newer.clone().filter(|&&has_header| has_header).count() <= newer.len()
+    }
+
+    fn has_left_tower(&self) -> bool {
+        let headers = self.newest.values().filter(|&&has_header| has_header).count();
+        headers > 0 && 4 * headers >= 3 * self.newest.len()
     }
 }
 
@@ -90,7 +98,7 @@ impl Sequencer {
 
     /// Whether the chain has left Tower, and may have discarded a block of this slot.
     pub fn may_be_remade(&self, slot: u64) -> bool {
-        self.may_have_tower_version(slot) && !self.switch.is_under_tower()
+        self.may_have_tower_version(slot) && self.switch.has_left_tower()
     }
 
     fn may_have_tower_version(&self, slot: u64) -> bool {
@@ -139,7 +147,8 @@ impl Sequencer {
         if state.is_some_and(Slot::may_complete) && !self.parked.contains(&slot) {
             self.append(Record::Parked { slot }, Bytes::new(), turn);
         }
-        let undecided_until = self.switch.newest.max(slot).saturating_add(LAGGING_SLOTS);
+        let newest = self.switch.newest.last_key_value().map_or(slot, |(&newest, _)| newest);
+        let undecided_until = newest.max(slot).saturating_add(LAGGING_SLOTS);
         let doubt =
             Doubt { proof: CheckedProof::new(kind, slot, proof), undecided_until, is_paused };
         self.switch.doubts.entry(slot).or_insert(doubt).is_paused |= is_paused;
@@ -151,12 +160,16 @@ impl Sequencer {
 
     /// Runs when this slot's block is complete.
     pub(super) fn decide_doubts(&mut self, block: u64, turn: &mut Turn<'_>) {
-        let (is_under_tower, is_towers) =
-            (self.switch.is_under_tower(), self.switch.towers & 1 == 1);
-        let is_due = |it: &&mut Doubt| it.undecided_until < block && is_under_tower == is_towers;
+        if self.switch.doubts.is_empty() {
+            return;
+        }
+        let is_towers =
+            self.switch.is_under_tower() && self.switch.newest.get(&block) == Some(&false);
+        let wait = if is_towers { 0 } else { HELD_SLOTS };
+        let is_due = |it: &&mut Doubt| it.undecided_until.saturating_add(wait) < block;
         let due = self.switch.doubts.values_mut().filter(is_due);
         let proofs = Vec::from_iter(due.filter_map(|it| it.proof.take()));
-        for proof in proofs.into_iter().filter(|_| is_under_tower) {
+        for proof in proofs.into_iter().filter(|_| is_towers) {
             let slot = proof.key().slot;
             self.switch.doubts.remove(&slot);
             self.switch.reporting = Some(slot);

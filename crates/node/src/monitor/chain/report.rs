@@ -20,11 +20,11 @@ pub fn status(core: &Core, root: Option<u64>, timing: &SlotTiming) -> ChainStatu
     let schedule = core.schedule();
     let first_live = timing.slot_before(core.window().tip, core.now().monotonic).saturating_add(1);
     let (host, followed) = (core.tip.lock().host(), core.feed.lowest_followed());
-    let chain = core.history.lock().chain.clone();
+    let (lacked, chain) = (core.feed.lowest_missing(), core.history.lock().chain.clone());
     let chain = chain.lock();
     let Chain { owed_slots, gaps, late_blocks, .. } = *chain;
     // What an RPC has finalized says nothing of what a follower has.
-    let unneeded = host.root.or(followed.map_or(root, |lowest| root.min(lowest.checked_sub(1))));
+    let unneeded = host.root.or(lacked.map_or(root, |lowest| root.min(lowest.checked_sub(1))));
     let missing = chain.missing_ancestor(unneeded, &schedule);
     let hole = missing.map(|it| it.slot);
     // A node joins a running chain somewhere. It lacks what came before only if someone has asked for that.

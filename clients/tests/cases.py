@@ -190,6 +190,7 @@ def asks_at_once_for_all_that_it_has_dropped(rig: Rig) -> None:
         for block in chain[1:]:
             expect_whole(follower, block, batch(block.slot, 100))
     assert len(requests) < 10, len(requests)
+    assert all(it.read_to.slow for it in requests), "it asks for old blocks first"
 
 
 @case

@@ -66,6 +66,8 @@ class Blocks:
         memory_limit: int = 1 << 30,
     ) -> None:
         self._follower = Follower(client, from_slot)
+        # New blocks would only wait here for the old ones, and then come in a rush for one seat.
+        self._follower.inventory.wants_oldest_first = True
         self._on_event, self._free_bytes = on_event, memory_limit
         self._lowest_slot = 0
         self._begun: dict[int, Version] = {}
@@ -76,8 +78,6 @@ class Blocks:
         self._given: dict[int, list[tuple[bytes, bytes]]] = {}
         # The versions that hold bytes. The first has gone longest without a range.
         self._holding: dict[Version, None] = {}
-        # Since a dropped block last had its turn. A liar can cause any number of drops.
-        self._has_asked_for_drop = False
 
     def forget_below(self, slot: int) -> None:
         """Raises the lowest slot. Call it as your root moves: a node allows 32,768 entries."""
@@ -135,9 +135,6 @@ class Blocks:
         self._holding.pop(version, None)
         while self._free_bytes < 0 and self._holding:
             self._drop_bytes(next(iter(self._holding)))
-            if not self._has_asked_for_drop:
-                self._has_asked_for_drop = True
-                self._follower._ask_oldest_first()
         self._holding[version] = None
 
     def _drop_bytes(self, version: Version) -> None:
@@ -169,7 +166,6 @@ class Blocks:
 
     def _ask_again(self, version: Version) -> None:
         """For a block that has lost its bytes, and at once for its descendants that have too."""
-        self._has_asked_for_drop = False
         self._follower.ask_again(version.slot, version.id)
         descendants = self._children(version)
         while descendants:

@@ -36,7 +36,7 @@ class Follower:
         self._failover = Failover(client)
         # The entries that the node still keeps for this call, though they are forgotten here.
         self._forgotten = 0
-        self._needs_new_call = self._needs_oldest_first = False
+        self._needs_new_call = False
         # Nodes in a row whose answer no waiting can cure.
         self._refusals = 0
 
@@ -49,11 +49,7 @@ class Follower:
     def ask_again(self, slot: int, id: bytes) -> None:
         """Makes a block that was given come once more."""
         self.inventory.forget_block(slot, id)
-        self._ask_oldest_first()
-
-    def _ask_oldest_first(self) -> None:
-        """Makes a new call, in which everything comes oldest first until it has caught up."""
-        self._needs_new_call = self._needs_oldest_first = True
+        self._needs_new_call = True
 
     def __iter__(self) -> Iterator[messages.FollowEvent]:
         while True:
@@ -74,8 +70,7 @@ class Follower:
     def _call(self, node: Address) -> Iterator[messages.FollowEvent]:
         """Ends when the node needs a new request."""
         has = self.inventory
-        has.read_to.slow |= self._needs_oldest_first
-        self._forgotten, self._needs_new_call, self._needs_oldest_first = 0, False, False
+        self._forgotten, self._needs_new_call = 0, False
         with closing(self._failover.batches(node, has.request())) as batches:
             for batch in batches:
                 has.forget_below(batch.from_slot)

@@ -32,6 +32,8 @@ class Inventory:
         self._conflicts: dict[int, set[str]] = {}
         self._blocks_and_conflicts = 0
         self.read_to = messages.ReadMark()
+        # Has each call give everything oldest first until it has caught up.
+        self.wants_oldest_first = False
 
     def __len__(self) -> int:
         return self._blocks_and_conflicts + len(self._begun)
@@ -91,6 +93,8 @@ class Inventory:
         request = messages.FollowRequest(
             from_slot=self.lowest_slot, early=self.is_early, read_to=read_to
         )
+        if self.wants_oldest_first and self.lowest_slot is not None:
+            request.read_to.slow = True
         for slot, blocks in self._blocks.items():
             for id, (parent_slot, parent_id, alpenglow_id, named_parent_id) in blocks.items():
                 it = request.blocks.add(

@@ -78,12 +78,12 @@ export class Blocks implements AsyncIterable<WholeBlock> {
   readonly #holding = new Set<Version>();
   #freeBytes: number;
   #lowestSlot = 0n;
-  /** Since a dropped block last had its turn. A liar can cause any number of drops. */
-  #hasAskedForDrop = false;
 
   /** `fromSlot` `undefined` means the present. */
   constructor(client: Client, fromSlot?: bigint, options: BlocksOptions = {}) {
     this.#follower = new Follower(client, fromSlot);
+    // New blocks would only wait here for the old ones, and then come in a rush for one seat.
+    this.#follower.inventory.wantsOldestFirst = true;
     this.#onEvent = options.onEvent;
     this.#freeBytes = options.memoryLimit ?? 1 << 30;
   }
@@ -130,8 +130,6 @@ export class Blocks implements AsyncIterable<WholeBlock> {
     for (const oldest of this.#holding) {
       if (this.#freeBytes >= 0) break;
       this.#dropBytes(oldest);
-      if (!this.#hasAskedForDrop) this.#follower.askOldestFirst();
-      this.#hasAskedForDrop = true;
     }
     this.#holding.add(version);
   }
@@ -165,7 +163,6 @@ export class Blocks implements AsyncIterable<WholeBlock> {
 
   /** For a block that has lost its bytes, and at once for its descendants that have too. */
   #askAgain(first: Finished): void {
-    this.#hasAskedForDrop = false;
     const descendants = [first];
     for (const { block, ids, version } of descendants) {
       if (!version.parts) this.#follower.askAgain(block);

@@ -29,7 +29,6 @@ export class Follower implements AsyncIterable<FollowEvent> {
   /** The entries that the node still keeps for this call, though they are forgotten here. */
   #forgotten = 0;
   #needsNewCall = false;
-  #needsOldestFirst = false;
   /** Nodes in a row whose answer no waiting can cure. */
   #refusals = 0;
 
@@ -53,13 +52,7 @@ export class Follower implements AsyncIterable<FollowEvent> {
   /** Makes a block that was given come once more. */
   askAgain(block: BlockRef): void {
     this.inventory.forgetBlock(block);
-    this.askOldestFirst();
-  }
-
-  /** @internal Makes a new call, in which everything comes oldest first until it has caught up. */
-  askOldestFirst(): void {
     this.#needsNewCall = true;
-    this.#needsOldestFirst = true;
   }
 
   async *[Symbol.asyncIterator](): AsyncGenerator<FollowEvent> {
@@ -84,9 +77,7 @@ export class Follower implements AsyncIterable<FollowEvent> {
   async *#call(node: Address): AsyncGenerator<FollowEvent> {
     const has = this.inventory;
     this.#forgotten = 0;
-    if (has.readTo && this.#needsOldestFirst) has.readTo.slow = true;
     this.#needsNewCall = false;
-    this.#needsOldestFirst = false;
     for await (const batch of this.#failover.batches(node, has.request())) {
       has.forgetBelow(batch.fromSlot);
       for (const event of batch.events) {

@@ -29,6 +29,8 @@ export class Inventory {
   readonly #conflicts = new Map<bigint, { slot: bigint; kind: string }[]>();
   #blocksAndConflicts = 0;
   readTo: ReadMark | undefined;
+  /** Has each call give everything oldest first until it has caught up. */
+  wantsOldestFirst = false;
 
   constructor(
     /** `undefined` until a node has said which slot is the present one. */
@@ -89,13 +91,15 @@ export class Inventory {
   }
 
   request(): MessageInitShape<typeof FollowRequestSchema> {
+    const isSlow = this.wantsOldestFirst && this.lowestSlot !== undefined;
+    const { run, position } = this.readTo ?? {};
     return {
       fromSlot: this.lowestSlot,
       blocks: [...this.#blocks.values()].flat(),
       begun: [...this.#begun.values()],
       conflicts: [...this.#conflicts.values()].flat(),
       early: this.isEarly,
-      readTo: this.readTo,
+      readTo: isSlow ? { run, position, slow: true } : this.readTo,
     };
   }
 }

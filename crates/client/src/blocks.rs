@@ -42,7 +42,8 @@ impl Client {
     /// The whole blocks from `from_slot` on, or from the present slot.
     pub fn blocks(&self, from_slot: impl Into<Option<u64>>) -> Blocks {
         let has = from_slot.into().map(Inventory::from_slot).unwrap_or_default();
-        Blocks { follower: self.follow(has), order: ParentsFirst::default() }
+        // New blocks would only wait here for the old ones, and then come in a rush for one seat.
+        Blocks { follower: self.follow(has).oldest_first(), order: ParentsFirst::default() }
     }
 }
 
@@ -53,9 +54,7 @@ impl Blocks {
             if let Some(block) = self.order.ready.pop_front() {
                 return Ok(block);
             }
-            if let Some(again) = self.order.take_request() {
-                self.follower.ask_oldest_first(again);
-            }
+            self.order.again.drain(..).for_each(|block| self.follower.ask_again(block));
             let batch = self.follower.next_batch().await?;
             self.order.forget_below(batch.from_slot);
             for kind in batch.events.into_iter().filter_map(|event| event.kind) {
@@ -141,19 +140,9 @@ struct ParentsFirst {
     ready: VecDeque<WholeBlock>,
     /// The blocks whose bytes were dropped, and whose turn has come or is next.
     again: Vec<BlockName>,
-    /// Since the last such turn. Only the first drop costs a call, because a liar can cause any number.
-    has_asked_for_drop: bool,
 }
 
 impl ParentsFirst {
-    /// If the node must give old blocks first: those that it must give again.
-    fn take_request(&mut self) -> Option<Vec<BlockName>> {
-        let is_first_drop = self.held.take_has_dropped() && !self.has_asked_for_drop;
-        let is_turn = !self.again.is_empty();
-        self.has_asked_for_drop = !is_turn && (self.has_asked_for_drop || is_first_drop);
-        (is_first_drop || is_turn).then(|| std::mem::take(&mut self.again))
-    }
-
     fn take(&mut self, kind: FollowKind) -> Result<(), Refusal> {
         match kind {
             FollowKind::Range(range) => {
@@ -298,12 +287,10 @@ mod tests {
     fn blocks_past_the_memory_limit_are_asked_for_again_in_one_call() {
         let mut order = ParentsFirst { held: HeldBytes::with_limit(30), ..Default::default() };
         let full = |slot| WholeBlock { data: vec![slot as u8; 10].into(), ..block(slot, slot - 1) };
-        (2..=5).for_each(|slot| give(&mut order, full(slot)));
-        assert_eq!(order.take_request(), Some(vec![]));
-        (6..=9).for_each(|slot| give(&mut order, full(slot)));
-        assert_eq!(order.take_request(), None);
+        (2..=9).for_each(|slot| give(&mut order, full(slot)));
+        assert!(order.again.is_empty());
         give(&mut order, full(1));
-        let again = order.take_request().unwrap();
+        let again = std::mem::take(&mut order.again);
         assert_eq!(Vec::from_iter(again.iter().map(|it| it.0)), [2, 3, 4, 5, 6, 7]);
         again.iter().for_each(|it| give(&mut order, full(it.0)));
         assert_eq!(order.ready, Vec::from_iter((1..=9).map(full)));

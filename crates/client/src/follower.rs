@@ -2,7 +2,7 @@
 
 use bytes::{Bytes, BytesMut};
 use keelway_proto::{
-    BlockName, FollowBatch, FollowRequest, Inventory, MOST_ENTRIES, ReadMark, encode_message,
+    BlockName, FollowBatch, FollowRequest, Inventory, MOST_ENTRIES, encode_message,
 };
 
 use crate::node_stream::{Call, NodeStream};
@@ -27,6 +27,7 @@ struct Following {
     /// The node's copy of the list is wrong. For example, it has sent something below the lowest slot, and
     /// may be fetching more of it.
     is_outdated: bool,
+    wants_oldest_first: bool,
 }
 
 impl Client {
@@ -47,7 +48,7 @@ impl Client {
     /// # }
     /// ```
     pub fn follow(&self, has: Inventory) -> Follower {
-        let call = Following { has, forgotten: 0, is_outdated: false };
+        let call = Following { has, forgotten: 0, is_outdated: false, wants_oldest_first: false };
         Follower { stream: NodeStream::new(self.clone(), call) }
     }
 }
@@ -73,12 +74,16 @@ impl Follower {
         *forgotten += before - has.entries();
     }
 
-    /// Makes a new call, in which these blocks come again, and everything comes oldest first until it has caught up.
-    pub(crate) fn ask_oldest_first(&mut self, again: impl IntoIterator<Item = BlockName>) {
-        let Following { has, is_outdated, .. } = &mut self.stream.call;
-        again.into_iter().for_each(|block| has.forget_block(block));
-        has.note_read_to(Some(ReadMark { slow: true, ..has.read_to().unwrap_or_default() }));
-        *is_outdated = true;
+    /// Has each call give everything oldest first until it has caught up.
+    pub(crate) fn oldest_first(mut self) -> Self {
+        self.stream.call.wants_oldest_first = true;
+        self
+    }
+
+    /// Makes a block that was given come once more.
+    pub(crate) fn ask_again(&mut self, block: BlockName) {
+        self.stream.call.has.forget_block(block);
+        self.stream.call.is_outdated = true;
     }
 
     /// Its first node is the one in use.
@@ -103,7 +108,11 @@ impl Call for Following {
     const METHOD: &str = "Follow";
 
     fn request(&self) -> Bytes {
-        encode_message(&FollowRequest::from(&self.has), &mut BytesMut::new())
+        let mut request = FollowRequest::from(&self.has);
+        if self.wants_oldest_first && request.from_slot.is_some() {
+            request.read_to.get_or_insert_default().slow = true;
+        }
+        encode_message(&request, &mut BytesMut::new())
     }
 
     fn has_events(batch: &FollowBatch) -> bool {

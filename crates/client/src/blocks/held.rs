@@ -46,7 +46,6 @@ pub(super) struct HeldBytes {
     tickets: u64,
     bytes: usize,
     limit: usize,
-    has_dropped: bool,
 }
 
 impl Default for HeldBytes {
@@ -57,7 +56,7 @@ impl Default for HeldBytes {
 
 impl HeldBytes {
     pub fn with_limit(limit: usize) -> Self {
-        Self { versions: BTreeMap::new(), tickets: 0, bytes: 0, limit, has_dropped: false }
+        Self { versions: BTreeMap::new(), tickets: 0, bytes: 0, limit }
     }
 
     pub fn put(&mut self, joined: Joined) -> Ticket {
@@ -65,7 +64,7 @@ impl HeldBytes {
         while self.bytes > self.limit
             && let Some((_, oldest)) = self.versions.pop_first()
         {
-            (self.bytes, self.has_dropped) = (self.bytes - oldest.bytes(), true);
+            self.bytes -= oldest.bytes();
         }
         self.tickets += 1;
         self.versions.insert(Ticket(self.tickets), joined);
@@ -78,10 +77,5 @@ impl HeldBytes {
 
     pub fn take(&mut self, ticket: Ticket) -> Option<Joined> {
         self.versions.remove(&ticket).inspect(|it| self.bytes -= it.bytes())
-    }
-
-    /// Whether it has dropped anything since the last call.
-    pub fn take_has_dropped(&mut self) -> bool {
-        std::mem::take(&mut self.has_dropped)
     }
 }

@@ -71,7 +71,7 @@ impl fmt::Display for Finding {
     }
 }
 
-pub const HALT_FIX: &str = "unless another node has a newer block, stop every node and raise genesis-unix-ms by the length of the halt, or have the host set an earlier tip";
+pub const HALT_FIX: &str = "unless another node has a newer block, stop every node and raise genesis-unix-ms by a little less than the length of the halt, or have the host set a tip just after that slot";
 
 /// Why no key can lead on a chain whose newest block is of this slot.
 pub fn halt(slot: u64) -> String {

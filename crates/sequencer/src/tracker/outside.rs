@@ -6,9 +6,11 @@ use std::time::Duration;
 use keelway_fragment::{PublicKey, Schedule};
 use keelway_types::Now;
 
-use super::{SHARE_ROUNDS, WindowTracker};
-use crate::progress::reached_by_a_third;
+use super::{LEADER_RUN_ROUNDS, MOST_SLOTS_COUNTED, WindowTracker};
+use crate::progress::reached_by_a_third_and;
 
+/// Shares are taken over so many rounds on either side, so that one turn is a small part of them.
+const SHARE_ROUNDS: u64 = 256;
 /// A chain counts as running once it has risen for this long, so that a burst of late slots shows nothing.
 const LEAST_RISE: Duration = Duration::from_secs(2);
 /// It has stopped once it has stood for this long, and for the turns of three absent leaders.
@@ -47,7 +49,8 @@ impl WindowTracker {
     ) {
         // Anyone can send a logged block's packets again.
         let Some(&leader) = schedule.leader(slot).filter(|_| slot > self.chain_tip) else { return };
-        let (reach, pause) = (SHARE_ROUNDS * self.seats_at(slot), self.longest_pause(slot));
+        let (seats, pause) = (self.seats_at(slot), self.longest_pause(slot));
+        let reach = MOST_SLOTS_COUNTED.min(SHARE_ROUNDS * seats);
         let Outside { newest, rise } = &mut self.outside[usize::from(is_ahead)];
         if newest.get(&leader) >= Some(&slot) {
             return;
@@ -56,7 +59,9 @@ impl WindowTracker {
         let around = slot.saturating_sub(reach)..=slot.saturating_add(reach);
         let mut signed = Vec::from_iter(newest.values().copied());
         signed.sort_unstable_by(|a, b| b.cmp(a));
-        let reached = reached_by_a_third(signed.into_iter(), schedule, around);
+        // Those slots are no whole number of cycles, so a leader of just a third may have a turn more.
+        let turn = LEADER_RUN_ROUNDS * seats;
+        let reached = reached_by_a_third_and(turn, signed.into_iter(), schedule, around);
         if let Some(reached) = reached.filter(|&it| rise.is_none_or(|old| it > old.reached)) {
             let unbroken = rise.filter(|it| now.monotonic < it.last.1 + pause);
             let since = unbroken.map_or(now.monotonic, |it| it.since);
@@ -139,6 +144,21 @@ mod tests {
             assert_eq!(rig.verdict_at(1020), None);
             rig.tip = tip;
             assert_eq!([1025, 1040].map(|it| rig.verdict_at(it)), [Some(1025), None]);
+        }
+    }
+
+    /// Bug 13405.
+    #[test]
+    fn a_leader_of_just_a_third_shows_nothing_however_long_its_turns_are() {
+        for turn in 1..=8 {
+            let mut rig = Rig::new(977);
+            let leaders = (0..3000).map(|slot| (slot, PublicKey([(slot / turn % 3) as u8; 32])));
+            rig.schedule = Schedule::from_leaders(leaders);
+            for slot in (1000..1200).filter(|&slot| u64::from(slot) / turn % 3 == 0) {
+                let now = rig.time_of(slot);
+                rig.tracker.note_early_fragment(slot.into(), &rig.schedule, now);
+                assert!(rig.tracker.outside[1].rise.is_none(), "slot {slot}, turns of {turn}");
+            }
         }
     }
 

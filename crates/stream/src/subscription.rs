@@ -94,6 +94,8 @@ pub struct Subscription {
     unread: Unread,
     /// [`Self::filled_below`], and the log's segments when that was read.
     filled_below: (std::ops::Range<u64>, u64),
+    /// This subscription has named all of the consumer's lower slots in doubt.
+    doubted_below: u64,
     /// The next batch is the first of a live start. It has only the cursor, however much was logged before.
     is_starting_live: bool,
     if_too_old: IfTooOld,
@@ -160,6 +162,15 @@ impl Filling {
     }
 }
 
+/// The first slot that this event ends without a block.
+fn missed_from(event: keelway_types::Event) -> Option<u64> {
+    match event {
+        keelway_types::Event::Gap { start, .. } => Some(start),
+        keelway_types::Event::Abandoned { slot, .. } => Some(slot),
+        _ => None,
+    }
+}
+
 fn text_of(writer: &mut CursorWriter, cursor: &mut Cursor) -> String {
     let text = writer.text_of(cursor);
     debug_assert_eq!(text, cursor.to_string());
@@ -221,6 +232,7 @@ impl Subscription {
             floor_as_of,
             unread,
             filled_below: (0..0, 0),
+            doubted_below: 0,
             is_starting_live: *start == Start::Live,
             if_too_old,
             tip: now.tip,
@@ -462,6 +474,14 @@ impl Subscription {
             Record::Event { seq, unix_us, event } => {
                 let logged = Logged { position, seq, unix_us, event };
                 leave_out_the_past(&mut self.cursor, &logged);
+                if let Some(slot) = missed_from(event) {
+                    self.doubt_filled_holes(log, slot, batch)?;
+                }
+                if matches!(event, keelway_types::Event::Gap { end, .. } if end <= self.doubted_below)
+                {
+                    self.cursor.pass(seq, unix_us);
+                    return Ok(true);
+                }
                 while let Some(event) = precede(&mut self.cursor, &logged) {
                     batch.push(event, self.cursor_text());
                     if batch.is_full() {
@@ -473,14 +493,9 @@ impl Subscription {
                     return Ok(false);
                 };
                 event.slot().inspect(|&slot| self.recheck.look_again(slot));
-                // The log's search for missed blocks stops at its floor, and where it has filled in its holes.
-                if let keelway_types::Event::Gap { start, .. }
-                | keelway_types::Event::Abandoned { slot: start, .. } = event
-                {
-                    let is_far = self.cursor.may_border_on_filled_holes(start);
-                    let filled_below = if is_far { self.filled_below(log)? } else { 0 };
-                    self.cursor.doubt_if_outage_reaches(start, self.floor.max(filled_below));
-                }
+                // The log's search for missed blocks stops at its floor.
+                missed_from(event)
+                    .inspect(|&it| self.cursor.doubt_if_outage_reaches(it, self.floor));
                 let archive = &self.recheck.archive;
                 if let Some(event) =
                     select(log, self.run, archive, &self.unread.trimmed, &mut self.cursor, &logged)?
@@ -496,6 +511,27 @@ impl Subscription {
             _ => {}
         }
         Ok(true)
+    }
+
+    /// The log's search for missed blocks also stops where it has filled in its holes. If the missed `slot` is near
+    /// those, one gap in doubt stands for them all, and for the thousands of gaps that the log may have among them.
+    fn doubt_filled_holes(
+        &mut self,
+        log: &LogReader,
+        slot: u64,
+        batch: &mut Filling,
+    ) -> Result<(), Fault> {
+        if self.cursor.may_border_on_filled_holes(slot) {
+            let below = self.filled_below(log)?;
+            if below > self.doubted_below
+                && let Some(slots) = self.cursor.reach_of_outage(slot, below)
+            {
+                let doubt = Loss::Doubt(slots.start.max(self.doubted_below)..=below - 1);
+                batch.push(tell_loss(&mut self.cursor, doubt), self.cursor_text());
+                self.doubted_below = below;
+            }
+        }
+        Ok(())
     }
 
     /// See [`SequencerSnapshot::filled_below`]. Thousands of gaps may ask in a row.

@@ -344,16 +344,16 @@ impl Cursor {
             && self.ancestry.anchor_under(slot) < newest.saturating_sub(u16::MAX.into())
     }
 
-    /// Notes that the consumer has missed `slot`, and that nothing shows which slots below `unknown_below` it has
-    /// missed too. With one seat an outage is one hole. With several, it may go on there from a few rounds above.
+    /// The consumer's slots below `unknown_below`, if the outage in which it has missed `slot` may go on among them.
+    /// With one seat an outage is one hole. With several, it may go on there from a few rounds above.
+    pub(crate) fn reach_of_outage(&self, slot: u64, unknown_below: u64) -> Option<Range<u64>> {
+        let reaches = self.seats.at(slot) > 1 && self.ancestry.anchor_under(slot) < unknown_below;
+        Some(self.ancestry.floor()..unknown_below).filter(|it| reaches && !it.is_empty())
+    }
+
+    /// Has the consumer told of [those slots](Self::reach_of_outage), unless they are known to have ended for it.
     pub(crate) fn doubt_if_outage_reaches(&mut self, slot: u64, unknown_below: u64) {
-        let unknown = self.ancestry.floor()..unknown_below;
-        if self.seats.at(slot) > 1
-            && self.ancestry.anchor_under(slot) < unknown_below
-            && !unknown.is_empty()
-        {
-            self.tell_in_doubt(unknown);
-        }
+        self.reach_of_outage(slot, unknown_below).into_iter().for_each(|it| self.tell_in_doubt(it));
     }
 
     /// Call it before a gap of the consumer's own. No log searches under that, and the cursor can only as far as it remembers.

@@ -115,7 +115,7 @@ fn a_failover_during_a_seats_long_outage_hides_none_of_its_blocks() {
     }
 }
 
-/// Bug 12103.
+/// Bugs 12103 and 13308.
 #[test]
 fn an_outage_that_outlasts_what_the_log_remembers_is_named_in_doubt() {
     const ROUNDS: u64 = 4600;
@@ -128,7 +128,8 @@ fn an_outage_that_outlasts_what_the_log_remembers_is_named_in_doubt() {
     }
     assert_eq!(chain.unnamed(&consumer, ROUNDS), [0; 0]);
     let in_reach = 32 * ROUNDS - u64::from(u16::MAX);
-    assert!(consumer.doubts.iter().all(|it| *it.end() < in_reach), "{:?}", consumer.doubts.last());
+    let [doubt] = &consumer.doubts[..] else { panic!("{} gaps in doubt", consumer.doubts.len()) };
+    assert!(*doubt.end() < in_reach, "{doubt:?}");
 }
 
 #[test]

@@ -6,20 +6,23 @@
 
 use std::ops::Range;
 
-use crate::Position;
 use crate::commit_copy::{CommitCopy, HEAD_BYTES};
-use crate::format::{COMMIT_HEAD_BYTES, CommitHead, SUM_BYTES, Secret};
+use crate::format::{COMMIT_HEAD_BYTES, CommitHead, SUM_BYTES, Secret, put};
+use crate::{BLOCK_BYTES, Position};
 
 /// The least that a drive writes at once.
 pub const SECTOR_BYTES: usize = 512;
 /// Before each part of a copy: its offset in the commit, and its length.
 const PART_HEAD_BYTES: usize = 2 * size_of::<u32>();
+const LENGTH: usize = HEAD_BYTES - size_of::<u32>();
 /// After the commit's offsets and the number of parts.
 const FIRST_PART: usize = HEAD_BYTES + 3 * size_of::<u32>();
 const COMMIT_HEAD: usize = FIRST_PART + PART_HEAD_BYTES;
+/// Each bit of so many parts' offsets and lengths is tried together with the commit's bytes.
+const MOST_PART_HEADS: usize = 8;
 /// Each place where the copy and its commit differ doubles the tries.
-const MOST_DIFFERENCES: usize = 10;
-/// Bytes that differ count as one place unless so many equal ones lie between them.
+const MOST_DIFFERENCES: usize = 6;
+/// If too many bytes differ, they count as one place unless so many equal ones lie between them.
 const PLACES_APART: usize = 16;
 /// The checksum may be what is damaged. This many of its bytes still rule out chance.
 const LEAST_EQUAL_SUM_BYTES: usize = 6;
@@ -73,9 +76,32 @@ impl<'a> FaultyCopy<'a> {
         by_head.or_else(|| stated().filter(|_| self.stated_start() == start))
     }
 
-    /// The copy as it was written, if one bit is wrong, or if the `commit` is right wherever the copy is not.
-    pub fn mend(&self, commit: &[u8]) -> Option<CommitCopy> {
-        self.mend_from(commit).or_else(|| self.mend_bit())
+    /// The copy as it was written, if one bit is wrong. Or else if the `commit` at `start` is right wherever the
+    /// copy's parts are not, and at most one bit is wrong in the lengths and offsets that lead to them.
+    pub fn mend(&self, start: u32, commit: &[u8]) -> Option<CommitCopy> {
+        let mut bytes = self.bytes.to_vec();
+        // These fields are known without the copy.
+        put(&self.secret, &mut bytes[SUM_BYTES..]);
+        put(&start, &mut bytes[HEAD_BYTES..]);
+        put(&0_u32, &mut bytes[FIRST_PART..]);
+        if let Some(head) =
+            self.head_at(start, commit).or(self.head_at(start, &bytes[COMMIT_HEAD..]))
+        {
+            let end = head.len.checked_next_multiple_of(BLOCK_BYTES as u32)?.checked_add(start)?;
+            put(&end, &mut bytes[HEAD_BYTES + size_of::<u32>()..]);
+        }
+        if let Some(copy) = self.mend_from(&bytes, commit).or_else(|| self.mend_bit()) {
+            return Some(copy);
+        }
+        let len = CommitCopy::stated_len(self.secret, &bytes).unwrap_or(0).min(bytes.len());
+        let heads = part_heads(&bytes[..len]).skip(1).take(MOST_PART_HEADS);
+        let framing = (LENGTH..COMMIT_HEAD).chain(heads.flat_map(|at| at..at + PART_HEAD_BYTES));
+        Vec::from_iter(framing.flat_map(|at| 8 * at..8 * (at + 1))).into_iter().find_map(|bit| {
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let copy = self.mend_from(&bytes, commit);
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            copy
+        })
     }
 
     /// Whether this is the copy of the `commit` at `start`, and has a fault that no power cut leaves.
@@ -105,12 +131,14 @@ impl<'a> FaultyCopy<'a> {
     }
 
     /// Tries each choice between the two at each place where they differ.
-    fn mend_from(&self, commit: &[u8]) -> Option<CommitCopy> {
-        let own = self.bytes.get(..CommitCopy::stated_len(self.secret, self.bytes)?)?;
+    fn mend_from(&self, slot: &[u8], commit: &[u8]) -> Option<CommitCopy> {
+        let own = slot.get(..CommitCopy::stated_len(self.secret, slot)?)?;
         let by_commit = with_parts_from(own, commit)?;
+        let differing = Vec::from_iter((0..own.len()).filter(|&at| own[at] != by_commit[at]));
+        let apart = if differing.len() > MOST_DIFFERENCES { PLACES_APART } else { 0 };
         let mut places = Vec::<Range<usize>>::new();
-        for at in (0..own.len()).filter(|&at| own[at] != by_commit[at]) {
-            match places.last_mut().filter(|it| at < it.end + PLACES_APART) {
+        for at in differing {
+            match places.last_mut().filter(|it| at < it.end + apart) {
                 Some(place) => place.end = at + 1,
                 None => places.push(at..at + 1),
             }
@@ -131,14 +159,21 @@ impl<'a> FaultyCopy<'a> {
     }
 }
 
+/// Where each part's offset and length lie in a `copy`, as far as the lengths lead.
+fn part_heads(copy: &[u8]) -> impl Iterator<Item = usize> {
+    let next = |&at: &usize| Some(at + PART_HEAD_BYTES + number_at(copy, at + size_of::<u32>())?);
+    std::iter::successors(Some(FIRST_PART), next)
+        .take_while(|at| at + PART_HEAD_BYTES <= copy.len())
+}
+
 /// The `copy` with the bytes that the `commit` has for each of its parts.
 fn with_parts_from(copy: &[u8], commit: &[u8]) -> Option<Vec<u8>> {
-    let (mut bytes, mut at) = (copy.to_vec(), FIRST_PART);
-    while at < copy.len() {
-        let (offset, len) = (number_at(copy, at)?, number_at(copy, at + 4)?);
-        at += PART_HEAD_BYTES;
-        bytes.get_mut(at..at + len)?.copy_from_slice(commit.get(offset..offset + len)?);
-        at += len;
+    (copy.len() >= COMMIT_HEAD).then_some(())?;
+    let mut bytes = copy.to_vec();
+    for head in part_heads(copy) {
+        let (offset, len) = (number_at(copy, head)?, number_at(copy, head + size_of::<u32>())?);
+        let part = bytes.get_mut(head + PART_HEAD_BYTES..)?.get_mut(..len)?;
+        part.copy_from_slice(commit.get(offset..offset + len)?);
     }
     Some(bytes)
 }

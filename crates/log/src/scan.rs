@@ -281,7 +281,7 @@ impl<'a> Scan<'a> {
             };
             let Some(len) = faulty.commit_bytes(start) else { continue };
             let commit = self.bytes(start, len)?;
-            match faulty.mend(&commit) {
+            match faulty.mend(start, &commit) {
                 Some(commit_copy) => self.add_commit_copy(offset, commit_copy),
                 // A commit that is known to be durable is not discarded, and its sound records stay readable.
                 None if start < self.durable_end => {}

@@ -196,6 +196,33 @@ fn a_lost_commit_with_a_bad_bit_in_its_copy_and_bad_bytes_in_both_erase_nothing(
     }
 }
 
+/// Bug 13304.
+#[test]
+fn two_bad_bits_in_a_copy_and_one_in_its_commit_erase_nothing() {
+    let (it, mut random) = (shown(14, Syncs::One), ChaCha8Rng::seed_from_u64(1));
+    let intact = it.disk.snapshot();
+    // One is in the copy's own fields or just after them, and the other in a part.
+    for first in (0..120).map(|at| it.copy.start + at) {
+        for &in_commit in it.commit_bytes.iter().skip(4).step_by(3) {
+            it.disk.rollback(&intact);
+            let second = it.copy.start + random.random_range(130..280);
+            // A byte that is wrong in both can't be had from either.
+            if [first, second].contains(&(it.copy.start + 40 + in_commit - it.commit.start)) {
+                continue;
+            }
+            for at in [in_commit, first, second] {
+                let bit = 1 << random.random_range(0..8);
+                it.change(at..at + 1, |byte| byte ^ bit);
+            }
+            is_refused(
+                &it.disk,
+                it.commit.end,
+                &format!("bytes {in_commit}, {first} and {second}"),
+            );
+        }
+    }
+}
+
 #[test]
 fn a_power_cut_that_tears_a_commit_and_its_copy_is_no_damage() {
     let it = shown(14, Syncs::One);

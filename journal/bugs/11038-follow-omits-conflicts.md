@@ -1,0 +1,15 @@
+# 11038: `Follow` gives only the first conflict of each kind in a slot
+
+Status: open
+
+Found by a model reading the code, and shown by one testing the clients.
+
+**Trigger.** A leader signs a second version of several sets of one slot.
+
+**How it shows.** `Subscribe` names each of those sets in a `conflict`, and `Follow` only the first. The follower still gets the proof, and the slot's `abandoned`.
+
+**Cause.** `Gate::offer_conflict` gives only conflicts with a proof. A follower's list names a conflict by slot and kind, so it can't say which sets it has had, and an entry for each set would let a liar fill the list.
+
+**Not tried.** Giving the others as `drop` is given, only while the call lasts and with no entry in the list.
+
+**Script.** `follow_omits_conflicts.py`.

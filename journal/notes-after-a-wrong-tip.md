@@ -18,7 +18,7 @@ Several programs share the folder, in three languages, without a lock, since Nod
 
 So the old rule stays, and applies within groups. Two facts keep it safe:
 
-- A file is deleted only below 512 others of its group, and a group is split below at most 191. So over 256 higher files stay in the group of any deleted slot. Joining groups only adds to them.
+- A file is deleted only below 512 others of its group, and only the top group is split, below at most 191. So over 256 higher files stay in the group of any deleted slot. Joining groups only adds to them.
 - The list of groups is stored as the file of slot 0. A program that knows no groups deletes that whenever it deletes anything, which joins all groups.
 
 | Option, not built | Why not |
@@ -27,6 +27,13 @@ So the old rule stays, and applies within groups. Two facts keep it safe:
 | Allow a slot if any file is lower | A refused claim leaves its file, which would vouch for the slots above it |
 | Keep many more files | It only moves the limit, and each claim lists them all |
 
+## A wrong first version
+
+At first any group could be split. A model testing the fix split one group twice, which left 212 files above a deleted slot, and a wiped node got that slot signed again. No release had that.
+To count the files that a split leaves would not do, since refused claims add files below the deleted slots.
+
 ## Left open
+
+While the notes of one wrong tip lie ahead, a second, shorter jump of 256 turns blocks the slots that it has passed.
 
 An earlier client deletes highest first, so the list goes last. If it dies in between, a slot that it has deleted could be signed again. That takes two releases on one key, a jump, that crash, a wiped node, and a request for a slot that is over 512 turns old.

@@ -465,22 +465,46 @@ def leads_again_after_a_wrong_tip(rig: Rig) -> None:
         assert tip == 800 or leader.next("turn")["slot"] == tip
 
 
+class NotedKey:
+    """The rig's key on a node of its own, with notes that no run had to make."""
+
+    def __init__(self, rig: Rig) -> None:
+        self.rig, self.node = rig, rig.node("node").start()
+        self.file, self.notes = rig.write("block", b"block"), rig.key.with_suffix(".json.signed")
+        self.notes.mkdir()
+
+    def produce(self, slot: int, outcome: str, language: str | None = None) -> None:
+        self.node.client.set_tip(slot)
+        job = self.rig.drive(
+            "produce", [self.node], language, slots=[slot], parent=UNWANTED, file=self.file
+        )
+        assert job.next(outcome).get("reason", "already_begun") == "already_begun"
+
+    def add_notes(self, slots: range) -> None:
+        for slot in slots:
+            (self.notes / f"{CHAIN_VERSION}-{slot}").touch()
+
+
+@case
+def a_deleted_note_refuses_its_slot_however_often_the_slots_jump(rig: Rig) -> None:
+    """Bug 13501. A second split would leave too few notes above slot 1."""
+    key = NotedKey(rig)
+    for slots in range(2, 214), range(370, 520), range(700, 850):
+        key.add_notes(slots)
+    key.produce(850, "produced")
+    key.node.wipe()
+    key.node.start()
+    key.produce(520, "produced")
+    key.node.wipe()
+    key.node.start()
+    key.produce(1, "error")
+
+
 @case
 def the_notes_of_a_wrong_tip_refuse_only_their_own_slots(rig: Rig) -> None:
     """Bug 12501."""
-    node, file = rig.node("node").start(), rig.write("block", b"block")
-    notes = rig.key.with_suffix(".json.signed")
-    notes.mkdir()
-
-    def produce(slot: int, outcome: str, language: str | None = None) -> None:
-        node.client.set_tip(slot)
-        job = rig.drive("produce", [node], language, slots=[slot], parent=UNWANTED, file=file)
-        assert job.next(outcome).get("reason", "already_begun") == "already_begun"
-
-    def add_notes(slots: range) -> None:
-        for slot in slots:
-            (notes / f"{CHAIN_VERSION}-{slot}").touch()
-
+    key = NotedKey(rig)
+    node, notes, produce, add_notes = key.node, key.notes, key.produce, key.add_notes
     add_notes(range(1, 10))
     add_notes(range(300, 430))
     produce(430, "produced")

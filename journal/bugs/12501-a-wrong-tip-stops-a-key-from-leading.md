@@ -12,4 +12,4 @@ Found by a model that tried faults from public reports.
 
 **Cost.** The first turn after a jump back can be missed for a second. An earlier release takes the new `begun-slots` for damaged once it has runs, and so leaves the slots of its first window. Notes and files that an earlier release has already pruned under a wrong tip stay as they are, since nobody knows what they held.
 
-**Tests.** `slots_that_were_begun_under_a_wrong_tip_leave_the_present_ones_free`, and for each client `leads_again_after_a_wrong_tip` and `the_notes_of_a_wrong_tip_refuse_only_their_own_slots`.
+**Tests.** `slots_that_were_begun_under_a_wrong_tip_leave_the_present_ones_free`, and for each client `leads_again_after_a_wrong_tip`, `a_deleted_note_refuses_its_slot_however_often_the_slots_jump` and `the_notes_of_a_wrong_tip_refuse_only_their_own_slots`.

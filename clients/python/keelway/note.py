@@ -11,10 +11,9 @@ from keelway.errors import KeelwayError
 # A slot with this many notes above it in its group is refused, since its own may have been deleted.
 MOST_HIGHER_NOTES = 256
 KEPT_NOTES = 512
-# A group may be split below so many of its highest notes. The rest still refuse what was deleted.
+# The top group may be split below so many of its notes. The rest still refuse what was deleted.
 NOTES_AFTER_JUMP = range(128, 192)
-# Of the groups that start at or below the slot.
-MOST_PAST_JUMPS = 4
+MOST_JUMPS = 4
 
 
 def claim(folder: Path, chain_version: int, slot: int, attempt: bytes) -> None:
@@ -43,10 +42,10 @@ def claim(folder: Path, chain_version: int, slot: int, attempt: bytes) -> None:
     if sum(other > slot for other in group) >= MOST_HIGHER_NOTES:
         why = f"slot {slot} is too old for {folder} to say whether it was begun"
         raise KeelwayError("already_begun", why)
-    # Neither step is needed for safety.
+    # Neither step is needed for safety. A group that was split has no notes to spare for another.
     with suppress(OSError):
-        if (jump := find_jump(group)) and jump not in jumps:
-            return write_jumps(jumps_file, [*past[1 - MOST_PAST_JUMPS :], jump, *ahead])
+        if not ahead and (jump := find_jump(group)) and jump not in jumps:
+            return write_jumps(jumps_file, [*past[1 - MOST_JUMPS :], jump])
         for old in group[KEPT_NOTES:]:
             (folder / f"{chain_version}-{old}").unlink(missing_ok=True)
 

@@ -8,10 +8,9 @@ import { KeelwayError } from "./errors.js";
 /** A slot with this many notes above it in its group is refused. Its own may have been deleted. */
 const MOST_HIGHER_NOTES = 256;
 const KEPT_NOTES = 512;
-/** A group may be split below so many of its highest notes. The rest still refuse what was deleted. */
+/** The top group may be split below so many of its notes. The rest still refuse what was deleted. */
 const [LEAST_AFTER_JUMP, MOST_AFTER_JUMP] = [128, 191];
-/** Of the groups that start at or below the slot. */
-const MOST_PAST_JUMPS = 4;
+const MOST_JUMPS = 4;
 
 const highestFirst = (one: bigint, other: bigint) => Number(other - one);
 
@@ -46,10 +45,10 @@ export async function claim(
     const why = `slot ${slot} is too old for ${folder} to say whether it was begun`;
     throw new KeelwayError("already_begun", why);
   }
-  // Neither step is needed for safety.
-  const jump = findJump(group);
+  // Neither step is needed for safety. A group that was split has no notes to spare for another.
+  const jump = ahead.length === 0 && findJump(group);
   if (jump && !jumps.includes(jump)) {
-    const kept = [...ahead, jump, ...past.slice(0, MOST_PAST_JUMPS - 1)];
+    const kept = [jump, ...past.slice(0, MOST_JUMPS - 1)];
     return writeJumps(jumpsFile, kept).catch(() => {});
   }
   for (const old of group.slice(KEPT_NOTES)) {

@@ -15,10 +15,9 @@ use std::path::{self, Path};
 const MOST_HIGHER: usize = 256;
 /// Twice that, so that a listing which races with another process's deletions still finds enough.
 const KEPT: usize = 2 * MOST_HIGHER;
-/// A group may be split below so many of its highest notes. The rest still refuse what was deleted.
+/// The top group may be split below so many of its highest notes. The rest still refuse what was deleted.
 const NOTES_AFTER_JUMP: Range<usize> = 128..192;
-/// Of the groups that start at or below the slot.
-const MOST_PAST_JUMPS: usize = 4;
+const MOST_JUMPS: usize = 4;
 
 /// Whether the roots of this attempt may be signed. If so, no other attempt at the slot ever may.
 pub(crate) fn claim(
@@ -56,11 +55,11 @@ pub(crate) fn claim(
     if group.get(MOST_HIGHER - 1).is_some_and(|&it| it > slot) {
         return Ok(false);
     }
-    // Neither step is needed for safety.
-    match find_jump(&group).filter(|it| !jumps.contains(it)) {
+    // Neither step is needed for safety. A group that has been split has no notes to spare for a second split.
+    match find_jump(&group).filter(|it| ahead.is_empty() && !jumps.contains(it)) {
         Some(jump) => {
-            let past = &past[past.len().saturating_sub(MOST_PAST_JUMPS - 1)..];
-            _ = write_jumps(&folder, &path_of(0), &[past, &[jump], ahead].concat());
+            let past = &past[past.len().saturating_sub(MOST_JUMPS - 1)..];
+            _ = write_jumps(&folder, &path_of(0), &[past, &[jump]].concat());
         }
         None => group.iter().skip(KEPT).for_each(|&old| _ = fs::remove_file(path_of(old))),
     }

@@ -95,6 +95,7 @@ With that many scripts, one flake in 400 runs refuses three commits in four, so 
 | About 50 loops and reads had no deadline | The rig has one alarm, at three times the script's usual length plus two minutes. It prints the stacks, the waiting tasks, and the nodes' logs and findings. At a load of 170 on 23 cores, the slowest script used a third of its limit |
 | `until` returned quietly at its deadline, and 106 calls ignored that | `until` raises. `within` is the wait whose outcome the script judges. 17 of those calls were set-up, and now raise; the others are followed by the verdict |
 | An error in a background task or thread was lost, and so was a node's crash | Each fails the script |
+| `.ci/run` showed a check's output with `tail --pid`. One run hung there, since a kernel thread had got the id of a check that had ended | It waits for the check, and then prints its output |
 | A check of `.ci/run` could hang | Each has 30 minutes on 32 cores |
 
 Rejected: repeating a run that the machine had stalled. A retry would also hide a real race.

@@ -75,8 +75,10 @@ pub async fn log_ancestor(node: &NodeHandle, (slot, id): BlockName) -> Option<Ca
     node.core.failed_searches.run((slot, id), fetch, has_failed).await;
     if draft.wanted().is_some() {
         // The log has then been offered the validators' version, so a search finds it there or with them.
-        let downloaded = node.core.validators.get()?.download(slot).await;
-        return downloaded.map(|_| CannotLog { lacks_room: false });
+        node.core.validators.get()?.download(slot).await?;
+        // The ledger answers once what it took is durable.
+        node.core.with_ledger(|_| ()).await?;
+        return Some(CannotLog { lacks_room: false });
     }
     let whole = draft.clone();
     let bytes = run(Queue::Host, move || whole.size().1).await;

@@ -25,7 +25,9 @@ pub struct Layers {
     pub rotated: Schedule,
     rotation: Option<Arc<Rotation>>,
     /// Where the other sources end that rotation, as of [`Self::find_rotation_end`].
-    pub rotation_end: Option<u64>,
+    rotation_end: Option<u64>,
+    /// The same without the note of an earlier end.
+    others_begin: Option<u64>,
     pub notes: ChainNotes,
     /// As `timing_giver` gave them.
     pub set_timing: SlotTiming,
@@ -66,6 +68,7 @@ impl Layers {
             rotated,
             rotation: Rotation::new(&settings.rotation).map(Arc::new),
             rotation_end: None,
+            others_begin: None,
             notes: ChainNotes::in_data_dir(&settings.data_dir),
             set_timing,
             timing_giver,
@@ -83,7 +86,20 @@ impl Layers {
 
     /// Call it after each change of leaders.
     pub fn find_rotation_end(&mut self) {
-        self.rotation_end = self.rotation_end_by(&self.given());
+        let given = self.given();
+        self.others_begin = self.rotation.as_ref().and_then(|it| it.end_before(&given, None));
+        self.rotation_end = self.others_begin.and_then(|_| self.rotation_end_by(&given));
+    }
+
+    /// Notes the rotation's end once the `tip` has reached it. Returns whether that changes the leaders.
+    ///
+    /// If the other leaders are all still to come, those that began earlier were a mistake and have been corrected.
+    pub fn note_rotation_end(&mut self, tip: u64) -> bool {
+        let was_mistaken = self.others_begin > Some(tip) && self.rotation_end <= Some(tip);
+        let is_noted = self.notes.rotation_end == self.rotation_end;
+        self.notes.rotation_end =
+            self.rotation_end.filter(|&end| !was_mistaken && (is_noted || end <= tip));
+        was_mistaken
     }
 
     fn rotation_end_by(&self, given: &Schedule) -> Option<u64> {

@@ -41,10 +41,8 @@ impl ChainNotes {
         let seats = Some(Vec::from_iter(seats)).filter(|it| *it != [SeatChange::default()]);
         let (tip, mut layers) = (core.window().tip, core.layers.lock());
         // A start may not have read every schedule file yet.
-        if core.has_read_schedules.initialized() {
-            let noted = layers.notes.rotation_end;
-            layers.notes.rotation_end =
-                layers.rotation_end.filter(|&it| it <= tip || Some(it) == noted);
+        if core.has_read_schedules.initialized() && layers.note_rotation_end(tip) {
+            core.apply_leaders(&mut layers);
         }
         Self { seats: seats.unwrap_or_default(), ..layers.notes }
     }

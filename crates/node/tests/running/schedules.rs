@@ -318,3 +318,21 @@ async fn a_rotation_neither_follows_a_schedule_nor_fills_the_place_of_a_deleted_
     node.set_tip(Some(2 * TIP + 500));
     assert!(node.status().schedule.unwrap().slots_left > 2 * TIP);
 }
+
+/// Bug 13502.
+#[test]
+fn a_rotation_goes_on_if_the_schedule_that_ended_it_is_corrected_to_begin_later() {
+    let mut rig = Rig::new(1);
+    rig.settings.rotation = vec![Keypair::from_seed([2; 32]).public().to_string().parse().unwrap()];
+    rig.settings.tip = keelway_node::settings::TipSource::Host;
+    let note = rig.settings.data_dir.join("rotation-end");
+    for first in [TIP, 2 * TIP] {
+        let slots = (first..3 * TIP).map(|slot| (slot, rig.leader.public()));
+        Schedule::from_leaders(slots).write_file(rig.settings.schedule[0].join("0.json")).unwrap();
+        let node = rig.start();
+        node.set_tip(Some(TIP));
+        let status = wait_for(&node, |it| it.ready && note.exists() == (first == TIP));
+        assert_eq!(status.schedule.unwrap().slots_left, 2 * TIP);
+        node.stop().unwrap();
+    }
+}

@@ -6,7 +6,7 @@ Exit 1 if it offers a parent below a block that all the others had by then.
 
 import asyncio
 
-from rigs.basics import CONTROL, opt, until
+from rigs.basics import CONTROL, now, opt, sleep, until
 from rigs.chains import TINY
 from rigs.cluster import Consumer, Net, Node, light, main
 from rigs.turns import next_turn
@@ -15,6 +15,8 @@ HOW = opt("how", "pause")
 TURN = 8
 # A spare says that it is cut off after 4 s, which would hide the bug.
 OUTAGE_SLOTS = 20 if HOW == "pause" else 7
+# One of under 2 s may go unnoticed, however late a busy machine has begun it.
+SHORTEST_OUTAGE_S = 2.5
 
 
 async def case(net: Net) -> bool:
@@ -37,6 +39,7 @@ async def case(net: Net) -> bool:
         await member.stop()
     else:
         net.cut([node], others)
+    began = now()
     asking = asyncio.ensure_future(next_turn(node, key, own))
     await net.at(own - OUTAGE_SLOTS + 1)
     if HOW == "pause" and not CONTROL:
@@ -49,6 +52,7 @@ async def case(net: Net) -> bool:
     await net.at(own - 1)
     newest = min(held(), own - 3)
     await net.at(own)
+    await sleep(max(0, began + SHORTEST_OUTAGE_S - now()))
     net.heal()
     node.resume()
     if HOW == "failover":

@@ -36,6 +36,8 @@ pub enum Fetched {
     Checked,
     /// No peer gave it.
     Absent,
+    /// It can't be checked, since the node does not know its slot's leader.
+    Unscheduled,
 }
 
 /// Why no parent can be offered now.
@@ -43,6 +45,10 @@ pub enum Fetched {
 pub(crate) enum Doubt {
     #[error("the node is still getting its peers' block of slot {0}")]
     Lacks(u64),
+    #[error(
+        "its peers' newest block is in slot {0}, whose leader the node does not know; give it that epoch"
+    )]
+    LacksLeader(u64),
     #[error(
         "the chain's newest block is in slot {0}, and no block can name a parent that is over 65,535 slots back"
     )]
@@ -105,6 +111,7 @@ impl Evidence {
             (Some(slot), _) | (None, Some((slot, _))) if !self.is_in_reach(slot) => {
                 Err(Doubt::TooFar(slot))
             }
+            (Some(slot), _) if self.is_unscheduled(slot) => Err(Doubt::LacksLeader(slot)),
             (Some(slot), _) => Err(Doubt::Lacks(slot)),
             (None, Some(_)) => Ok(parent),
             // The seats of a chain's first round begin side by side.
@@ -120,6 +127,10 @@ impl Evidence {
 
     fn named(&self) -> impl Iterator<Item = &(u128, Vec<BlockName>)> {
         self.lists.iter().flat_map(|it| it.named.iter())
+    }
+
+    fn is_unscheduled(&self, slot: u64) -> bool {
+        self.fetched.iter().any(|(block, it)| block.0 == slot && *it == Fetched::Unscheduled)
     }
 
     fn is_in_reach(&self, parent: u64) -> bool {
@@ -146,7 +157,8 @@ impl Evidence {
         let fetched = self.fetched.get(block);
         let since = fetched.and(self.sought_old_at).or(self.lists.as_ref().map(|it| it.listed_at));
         let wait = if parent.is_some() { WAIT_FOR_FEW } else { WAIT_BEFORE_FIRST };
-        fetched != Some(&Fetched::Absent) && since.is_some_and(|since| self.now < since + wait)
+        !matches!(fetched, Some(Fetched::Absent | Fetched::Unscheduled))
+            && since.is_some_and(|since| self.now < since + wait)
     }
 }
 

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keelway_fragment::Root;
-use keelway_peers::Holding;
 use keelway_peers::checked::Offers;
+use keelway_peers::{Holding, MAX_HEADS};
 use keelway_signature::PublicKey;
 
 use super::contact::Contact;
@@ -68,12 +68,19 @@ pub(super) struct Parents {
     /// For each member that was called: when it was asked, and the lowest block that it listed, or
     /// `u64::MAX`. `None` if it has been silent since.
     lowest: BTreeMap<PublicKey, Option<(Duration, u64)>>,
+    /// The newest blocks that any node has named. The only member has no other word of the time before its log.
+    told: BTreeMap<u64, Root>,
     /// The answer that began the last silence in which all partners were polled.
     polled_after: Option<Duration>,
     next_visit: Duration,
 }
 
 impl Parents {
+    /// The node has another key, so no earlier list is a partner's.
+    pub fn restart(&mut self) {
+        *self = Self { told: std::mem::take(&mut self.told), ..Self::default() };
+    }
+
     pub fn has_news(&self, contact: &Contact) -> bool {
         self.report.listed_at.is_none()
             || contact.answered_at >= self.report.heard_at.map(|at| at + REPORT_PERIOD)
@@ -98,6 +105,10 @@ impl Parents {
         let blocks = held.iter().filter(|(_, it)| !it.is_conflicted());
         let blocks = blocks.filter_map(|(slot, it)| Some((*slot, it.id?)));
         let blocks = blocks.chain(heads.unwrap_or_default().iter().copied());
+        self.told.extend(heads.unwrap_or_default().iter().copied());
+        while self.told.len() > MAX_HEADS {
+            self.told.pop_first();
+        }
         if partner.kind == Kind::Follower {
             return;
         } else if heads.is_some() || partner.polled_at == Some(poll.sent_at) {
@@ -140,9 +151,10 @@ impl Parents {
 }
 
 impl Repairer {
-    /// What partners have listed. `None` if the node is the only member.
+    /// What partners have listed. `None` if the node is the only member, and knows of no block from before its log.
     pub fn peers_blocks(&self) -> Option<&PeersBlocks> {
-        (self.roster.others() > 0).then_some(&self.parents.report)
+        let report = &self.parents.report;
+        (self.roster.others() > 0 || !report.named.is_empty()).then_some(report)
     }
 
     pub(super) fn report_parents(
@@ -152,6 +164,9 @@ impl Repairer {
         now: Duration,
         out: &mut Vec<Action>,
     ) {
+        if self.roster.others() == 0 {
+            return self.report_alone(view, now);
+        }
         let (parents, resumed_at) = (&mut self.parents, self.contact.resumed_at);
         if parents.since.replace(resumed_at) != Some(resumed_at) {
             (parents.report.listed_at, parents.first_list_at) = (None, None);
@@ -196,6 +211,23 @@ impl Repairer {
             self.parents.report.empty_below = self.empty_below(view, &members);
             self.ask_for_lists(view, now, out);
         }
+    }
+
+    /// The only member goes by its log. But that may have begun after a block which its spare, or the primary
+    /// that it replaced, has named.
+    fn report_alone(&mut self, view: &View, now: Duration) {
+        let Parents { report, told, since, .. } = &mut self.parents;
+        let older = told.range(..view.lacking.slots.start).map(|(slot, id)| (*slot, *id));
+        let older = Vec::from_iter(older);
+        *since = None;
+        *report = PeersBlocks {
+            heard_at: self.contact.answered_at,
+            listed_at: report.listed_at.or(Some(now)),
+            // The node's own empty list is the other, since it must not wait for ever for a primary that has died.
+            named: if older.is_empty() { Vec::new() } else { vec![(1, older), (1, Vec::new())] },
+            empty_below: if view.may_start_cold { u64::MAX } else { 0 },
+            has_source: false,
+        };
     }
 
     fn has_source(&self, view: &View) -> bool {

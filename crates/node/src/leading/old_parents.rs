@@ -38,7 +38,12 @@ async fn seek(node: NodeHandle, block @ (slot, id): BlockName) {
             blocks.lock().insert(block, Fetched::Checked);
             return;
         }
-        Err(Refusal::NotFound(_)) => _ = blocks.lock().insert(block, Fetched::Absent),
+        Err(Refusal::NotFound(_)) => {
+            let is_scheduled = node.core.schedule().leader(slot).is_some();
+            blocks
+                .lock()
+                .insert(block, if is_scheduled { Fetched::Absent } else { Fetched::Unscheduled });
+        }
         Err(_) => {}
     }
     tokio::time::sleep(SEEK_AGAIN_AFTER).await;

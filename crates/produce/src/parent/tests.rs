@@ -72,6 +72,8 @@ fn an_empty_log_builds_on_its_peers_old_block_once_that_is_checked() {
     let asked = |outcome| evidence(None, &[head, head], 999).with_old(outcome).parent();
     assert_eq!(asked(Fetched::Checked), Ok(Some(block(head[0]))));
     assert_eq!([Fetched::Coming, Fetched::Absent].map(asked), [Err(Doubt::Lacks(head[0])); 2]);
+    // Bug 13401.
+    assert_eq!(asked(Fetched::Unscheduled), Err(Doubt::LacksLeader(head[0])));
 }
 
 /// Bug 12002.

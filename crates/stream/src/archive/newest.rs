@@ -6,7 +6,7 @@ use keelway_fragment::Root;
 use keelway_ledger::LedgerError;
 use keelway_types::{Seat, SlotSet};
 
-use super::{Archive, Held, MOST_SLOTS_PER_LOOK_UP};
+use super::{Archive, Held, Holdings, MOST_SLOTS_PER_LOOK_UP};
 
 impl Archive {
     /// The seat's highest complete block among the 65,535 slots below `end`.
@@ -21,7 +21,7 @@ impl Archive {
             && !page.is_empty()
         {
             let runs = Vec::from_iter(page.within(0..u64::MAX));
-            if let Some(block) = newest_in(&self.held_among(&runs)?) {
+            if let Some(block) = self.newest_in(&self.held_among(&runs)?)? {
                 return Ok(Some(block));
             }
             width = (2 * width).min(MOST_SLOTS_PER_LOOK_UP);
@@ -47,15 +47,24 @@ impl Archive {
     fn any_block_in(&self, mut slots: Range<u64>) -> Result<Option<(u64, Root)>, LedgerError> {
         while !slots.is_empty() {
             let page = self.held_among(std::slice::from_ref(&slots))?;
-            if let Some(block) = newest_in(&page) {
+            if let Some(block) = self.newest_in(&page)? {
                 return Ok(Some(block));
             }
             slots.start = page.next;
         }
         Ok(None)
     }
-}
 
-fn newest_in(held: &Held) -> Option<(u64, Root)> {
-    held.slots.iter().rev().find_map(|(&slot, it)| Some((slot, it.block_id()?)))
+    /// The index does not say who signed a block, and the schedule may have been corrected since.
+    fn newest_in(&self, held: &Held) -> Result<Option<(u64, Root)>, LedgerError> {
+        for (&slot, _) in held.slots.iter().rev().filter(|(_, it)| it.block_id().is_some()) {
+            // A block that can't be read just now is the newest all the same.
+            _ = self.signed(slot);
+            let held = self.held_among(std::slice::from_ref(&(slot..slot + 1)))?;
+            if let Some(id) = held.slots.get(&slot).and_then(Holdings::block_id) {
+                return Ok(Some((slot, id)));
+            }
+        }
+        Ok(None)
+    }
 }

@@ -129,7 +129,8 @@ impl Evidence {
             let Some(Partners { name, heard_at, lists, .. }) = partners else { return Ok(None) };
             if heard_at.is_none_or(|at| now >= at + ANSWER_LASTS) {
                 return Err(
-                    "no peer has answered for 2 s, so the node may lack the newest block".into()
+                    "no peer has answered for 2 s, or a slow disk keeps the node from asking"
+                        .into(),
                 );
             }
             let lists = lists.filter(|_| place.is_none_or(|(_, own)| own == name));

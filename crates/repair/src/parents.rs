@@ -40,7 +40,7 @@ pub struct PeersBlocks {
     pub listed_at: Option<Duration>,
     /// For each of them its weight, and the newest whole blocks of each seat that the node may lack.
     pub named: Vec<(u128, Vec<(u64, Root)>)>,
-    /// Enough members to start a cluster have listed no block below this slot, or the operator stands in for them.
+    /// Enough members to start a cluster have listed no block, except from this slot on in its round, or the operator stands in for them.
     pub empty_below: u64,
     /// A partner is ready and keeps up, so it would have the blocks that the node missed in a restart.
     pub has_source: bool,
@@ -256,7 +256,9 @@ impl Repairer {
         let lowest = lowest.filter(|&(_, (asked_at, _))| parents.is_new(asked_at));
         let members = Members { list: &self.roster.list, tip: view.tip, unmet: view.unmet_stake };
         let is_empty_below = |&slot: &u64| {
-            let empty = lowest.clone().filter(|(_, (_, lowest))| *lowest >= slot).map(|it| it.0);
+            // A block of a later round shows that the chain has begun, and that this node's tip is behind.
+            let is_empty = |lowest: u64| lowest == u64::MAX || (slot..round.end).contains(&lowest);
+            let empty = lowest.clone().filter(|(_, (_, lowest))| is_empty(*lowest)).map(|it| it.0);
             let asked = parents.lowest.keys().chain(partners);
             members.missing_percent(empty.chain([&self.roster.me]), asked).is_none()
         };

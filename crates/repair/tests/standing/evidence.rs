@@ -199,11 +199,11 @@ fn blocks_that_were_signed_early_hide_no_seats_newest_block() {
     assert_eq!([401, 402, TIP - 4].map(|it| node.naming(it)), [1; 3]);
 }
 
-/// Bug 12002.
+/// Bugs 12002 and 13404.
 #[test]
 fn a_chain_is_new_only_once_two_thirds_have_listed_no_block() {
     for (members, empty, is_new) in [(5, 2, false), (5, 4, true), (40, 26, false), (40, 27, true)] {
-        for others in [None, Some(100..101)] {
+        for others in [None, Some(100..101), Some(TIP + 5..TIP + 6)] {
             let mut node = Node::new(0, members, 0, TIP - 10);
             node.view.seeks_first_block = true;
             node.run(40, |peer, request| {

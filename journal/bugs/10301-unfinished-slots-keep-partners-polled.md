@@ -10,4 +10,6 @@ Found by a model running [102 machines](../a-machine-for-each-member.md). No rel
 
 **Fix.** A leader with four slots that have been stuck for 500 ms gets no polls ahead of time. With six members on one machine, catching up went from 8.5 to 4.6 s, and a member from 1.4 to between 0.8 and 1.2 cores, in one run each.
 
-**Test.** `a_seat_that_never_finishes_its_blocks_causes_no_more_polls_and_another_seat_still_does`.
+That rule caused [bug 13003](13003-unfinished-slots-mute-an-honest-leader.md), so such polls are now only spaced out.
+
+**Test.** `a_seat_that_never_finishes_its_blocks_causes_few_polls_and_delays_no_other_seat`.

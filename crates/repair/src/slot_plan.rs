@@ -50,8 +50,8 @@ pub(super) struct SlotPlan {
     /// The place in [`WAITS_MS`].
     nudges: usize,
     polls: u32,
-    /// Its leader has too many stuck slots, so it is left to the regular polls.
-    pub is_muted: bool,
+    /// Its nudges wait for the next multiple of this, so that they coincide with its leader's others.
+    pub spacing: Duration,
     /// The peers that offered some of it and did not give that.
     failed_by: BTreeSet<PublicKey>,
     /// The kinds of which a good proof was fed to the node, once and twice. It can give another
@@ -73,7 +73,7 @@ impl SlotPlan {
             is_overtaken: false,
             nudges: 0,
             polls: 0,
-            is_muted: false,
+            spacing: Duration::ZERO,
             failed_by: BTreeSet::new(),
             proofs_fed: [0; 2],
         }
@@ -124,18 +124,19 @@ impl SlotPlan {
     /// fragments come that long before the rest, and the leader's neighbour would otherwise fetch
     /// each set from the leader just ahead of the tree.
     pub fn next_nudge(&self, round_trip: Duration) -> Option<Duration> {
-        let may_poll = self.polls < POLLS_PER_SLOT && !self.is_muted;
-        let wait = WAITS_MS.get(self.nudges).filter(|_| may_poll)?;
+        let wait = WAITS_MS.get(self.nudges).filter(|_| self.polls < POLLS_PER_SLOT)?;
         let due = self.quiet_since + Duration::from_millis(*wait);
         let after_round_trip = due.max(self.quiet_since + round_trip.saturating_sub(STALL));
-        Some(match self.nudges {
+        let earliest = match self.nudges {
             0 if !self.has_set => due + round_trip,
             1 if !self.has_set || self.is_overtaken => due,
             1 if self.has_hole => after_round_trip,
             2 if self.is_overtaken => after_round_trip,
             1 => (self.quiet_since + TAIL_WAIT).max(self.over_at),
             _ => due,
-        })
+        };
+        let spacing = (self.spacing.as_nanos() as u64).max(1);
+        Some(Duration::from_nanos((earliest.as_nanos() as u64).next_multiple_of(spacing)))
     }
 
     /// Spends a nudge, for a node with this many partners.

@@ -2,6 +2,8 @@
 
 mod scripted;
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -231,33 +233,74 @@ impl Leaders for TwoLeaders {
     }
 }
 
+/// A node of a chain with 16 seats, with so many peers, and its view of 2,000 unseen slots.
+fn start_with_seats(peers: u8) -> (Repairer, View) {
+    let (repairer, view) = start(peers, 2000);
+    let slot_length = keelway_types::SlotLength::SHORTEST.with_seats(16).unwrap();
+    (repairer, View { slot_length, ..view })
+}
+
+/// Steps once beside peers that hold nothing. Returns whom it polled, and for which slots.
+fn polls_at(repairer: &mut Repairer, view: &View, millis: u64) -> Vec<(PublicKey, Range<u64>)> {
+    let (now, mut actions, mut polls) = (Duration::from_millis(millis), Vec::new(), Vec::new());
+    repairer.step(view, &TwoLeaders, now, &mut actions);
+    for action in actions {
+        let Action::Call { peer, call } = action else { continue };
+        let answer = match scripted::request(&call) {
+            Request::Holdings { first_slot, fingerprints, .. } => {
+                polls.push((peer, first_slot..first_slot + fingerprints.len() as u64));
+                Answer::Holdings(Vec::new())
+            }
+            _ => Answer::Blocks { held: Vec::new(), listed_below: u64::MAX, reaches_from: 0 },
+        };
+        let reply = scripted::reply(&call, answer, &TwoLeaders);
+        repairer.on_reply(peer, reply, &TwoLeaders, now, &mut Vec::new());
+    }
+    polls
+}
+
+fn leave_holes(view: &mut View, slot: u64) {
+    view.slots.get_mut(&slot).unwrap().holding.ranges = vec![32..64, 96..128];
+}
+
 /// Bug 10301.
 #[test]
-fn a_seat_that_never_finishes_its_blocks_causes_no_more_polls_and_another_seat_still_does() {
-    let (mut repairer, mut view) = start(1, 1000);
-    view.slot_length = keelway_types::SlotLength::SHORTEST.with_seats(16).unwrap();
+fn a_seat_that_never_finishes_its_blocks_causes_few_polls_and_delays_no_other_seat() {
+    let (mut repairer, mut view) = start_with_seats(1);
     let mut polls = Vec::new();
-    for millis in (0..2550).step_by(10) {
-        let now = Duration::from_millis(millis);
-        let honest = (millis == 2500).then_some(801);
-        for slot in honest.into_iter().chain([millis / 50 * 16]) {
-            view.slots.get_mut(&slot).unwrap().holding.ranges = vec![32..64, 96..128];
-        }
-        let mut actions = Vec::new();
-        repairer.step(&view, &TwoLeaders, now, &mut actions);
-        for action in actions {
-            let Action::Call { peer, call } = action else { continue };
-            let answer = match scripted::request(&call) {
-                Request::Holdings { .. } => Answer::Holdings(Vec::new()),
-                _ => Answer::Blocks { held: Vec::new(), listed_below: u64::MAX, reaches_from: 0 },
-            };
-            let reply = scripted::reply(&call, answer, &TwoLeaders);
-            repairer.on_reply(peer, reply, &TwoLeaders, now, &mut Vec::new());
-        }
+    for millis in (0..5650).step_by(10) {
+        let honest = (millis == 5600).then_some(1793);
+        honest.into_iter().chain([millis / 50 * 16]).for_each(|it| leave_holes(&mut view, it));
+        polls_at(&mut repairer, &view, millis);
         polls.push(repairer.counters().stall_polls);
     }
-    assert_eq!(polls[70], polls[249]);
-    assert!(polls[254] > polls[249]);
+    assert!((1..=4).contains(&(polls[559] - polls[359])));
+    assert!(polls[564] > polls[559]);
+}
+
+/// Bug 13003.
+#[test]
+fn a_leader_that_left_four_slots_unfinished_still_has_its_next_one_repaired_promptly() {
+    let (mut repairer, mut view) = start_with_seats(1);
+    (1..5).for_each(|slot| leave_holes(&mut view, slot));
+    for millis in (0..3100).step_by(10) {
+        polls_at(&mut repairer, &view, millis);
+    }
+    leave_holes(&mut view, 993);
+    let mut polls = (3100..3170).step_by(10).flat_map(|at| polls_at(&mut repairer, &view, at));
+    assert!(polls.any(|(_, slots)| slots.end == 994));
+}
+
+/// Bug 13002.
+#[test]
+fn partners_take_turns_at_the_short_polls_of_a_chain_with_seats() {
+    let (mut repairer, mut view) = start_with_seats(4);
+    view.slots.extend((2000..4000).map(|slot| (slot, SlotView::default())));
+    (view.tip, view.polled) = (3990, 0..4000);
+    let polls = (0..7000).step_by(10).flat_map(|at| polls_at(&mut repairer, &view, at));
+    let short: Vec<_> = polls.filter(|(_, slots)| slots.start > 0).map(|it| it.0).collect();
+    assert!(short.len() >= 4);
+    assert!(short.windows(4).all(|turn| BTreeSet::from_iter(turn).len() == 4), "{short:?}");
 }
 
 /// Bug 10304. The peer never answers.

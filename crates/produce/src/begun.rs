@@ -106,15 +106,22 @@ impl Begun {
         self.attempts.get(&slot).cloned()
     }
 
-    /// The slot's attempt, which gets `name` if it is new. Store [`Self::slots`] before offering a root.
-    pub fn begin(&mut self, slot: u64, name: [u8; 16]) -> Result<Arc<Attempt>, Refusal> {
-        if let Some(attempt) = self.attempt(slot) {
-            return Ok(attempt);
-        } else if self.contains(slot) {
-            return Err(Refusal::AlreadyBegun(format!(
+    /// Refuses a slot that is begun, and whose attempt is gone.
+    pub fn check_not_lost(&self, slot: u64) -> Result<(), Refusal> {
+        match self.contains(slot) && !self.attempts.contains_key(&slot) {
+            true => Err(Refusal::AlreadyBegun(format!(
                 "slot {slot} may have been begun here, and the node no longer knows the roots that \
                  it offered, as after a restart; leave the slot"
-            )));
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    /// The slot's attempt, which gets `name` if it is new. Store [`Self::slots`] before offering a root.
+    pub fn begin(&mut self, slot: u64, name: [u8; 16]) -> Result<Arc<Attempt>, Refusal> {
+        self.check_not_lost(slot)?;
+        if let Some(attempt) = self.attempt(slot) {
+            return Ok(attempt);
         }
         self.slots.insert(slot);
         if self.attempts.len() == MOST_ATTEMPTS {

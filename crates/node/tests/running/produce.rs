@@ -409,8 +409,12 @@ async fn a_first_block_names_no_slot_that_has_or_can_get_a_block() {
         let call = begin_with(&rig, first(slot), data(b"quick", true)).await;
         call.finish(&rig.leader).await.1.unwrap();
     }
-    let lower = begin_with(&rig, first(TIP + 4), data(b"lower", true)).await;
-    assert!(lower.finish(&rig.leader).await.1.unwrap_err().starts_with("already_begun"));
+    // Nothing below the first of these has a block, so the node could not even name a parent for it.
+    for (slot, on_newest) in [(TIP - 1, true), (TIP + 4, false)] {
+        let lower =
+            begin_with(&rig, ProduceBegin { on_newest, ..first(slot) }, data(b"lower", true)).await;
+        assert!(lower.finish(&rig.leader).await.1.unwrap_err().starts_with("already_begun"));
+    }
     slow.send(data(b"slow", true));
     slow.finish(&rig.leader).await.1.unwrap();
     leader(&rig).produce(TIP + 6, Some(parent(TIP + 6)), "last").await.unwrap();

@@ -21,6 +21,8 @@ const CROWDED_ENTRIES: usize = MOST_ENTRIES / 2;
 #[derive(Default)]
 pub(super) struct Pace {
     is_slow: bool,
+    /// The request asked for oldest first, which holds until the backlog is empty.
+    is_asked: bool,
     /// How much the backlog must give to make up for the new ranges since its last turn.
     owed_bytes: usize,
     period_began: Duration,
@@ -30,9 +32,9 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    /// `is_slow` is what the follower's last call found.
+    /// `is_slow` is what the follower's last call found, or what a consumer of whole chains asks for.
     pub fn new(is_slow: bool, now: Duration) -> Self {
-        Self { is_slow, period_began: now, ..Self::default() }
+        Self { is_slow, is_asked: is_slow, period_began: now, ..Self::default() }
     }
 
     /// Whether it gets everything oldest first.
@@ -70,8 +72,9 @@ impl Pace {
     pub fn update(&mut self, has_backlog: bool, entries: usize, now: Duration) {
         let elapsed = now.saturating_sub(self.period_began);
         if !has_backlog {
+            self.is_asked = false;
             self.begin_period(false, now);
-        } else if entries >= CROWDED_ENTRIES {
+        } else if self.is_asked || entries >= CROWDED_ENTRIES {
             self.begin_period(true, now);
         } else if elapsed >= PERIOD {
             // If the disk is what holds the backlog up, new ranges take nothing from it.
@@ -85,6 +88,7 @@ impl Pace {
     }
 
     fn begin_period(&mut self, is_slow: bool, now: Duration) {
-        *self = Self { reading_since: self.reading_since.map(|_| now), ..Self::new(is_slow, now) };
+        let (is_asked, reading_since) = (self.is_asked, self.reading_since.map(|_| now));
+        *self = Self { is_asked, reading_since, ..Self::new(is_slow, now) };
     }
 }

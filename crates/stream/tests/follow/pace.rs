@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelway_log::Options;
-use keelway_proto::{BlockName, FollowBatch, FollowKind, MOST_ENTRIES};
+use keelway_proto::{BlockName, FollowBatch, FollowKind, MOST_ENTRIES, ReadMark};
 use keelway_stream::archive::Archive;
 use keelway_stream::follow::{Following, OldRead};
 use keelway_stream::{IfTooOld, Kind, Polled, Previews, Start, Subscription};
@@ -292,6 +292,18 @@ fn a_faster_follower_gets_old_blocks_first_once_its_list_is_half_full() {
         }
         run.assert_gets_all();
     }
+}
+
+/// Bug 12503. That is how `Blocks` calls.
+#[test]
+fn a_call_that_asks_for_old_blocks_first_gets_them_first_even_from_a_slow_disk() {
+    let mut run = Run { disk_time: 30 * SET_TIME, call: None, ..Run::behind(10) };
+    run.consumer.list.note_read_to(Some(ReadMark { slow: true, ..ReadMark::default() }));
+    for _ in 0..10 {
+        run.grow(1, 3.0);
+        assert_eq!(run.unbroken_blocks(), run.consumer.blocks.len());
+    }
+    run.assert_gets_all();
 }
 
 #[test]

@@ -79,7 +79,7 @@ pub struct Credentials {
     pub proof: Option<RankProof>,
     /// How the keys of the speaker's spares begin.
     pub spare_prefixes: Vec<KeyPrefix>,
-    /// In an answer of version [`Greeting::VIEW_SINCE`] or later, if the speaker has a tip.
+    /// In an answer of version `VIEW_SINCE` or later, if the speaker has a tip.
     #[borsh(serialize_with = "write_if_any", deserialize_with = "read_if_any")]
     pub view: Option<ChainView>,
 }

@@ -59,7 +59,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     node.take_nodes(listed(own, own), now);
     let lacking = Lacking::new(0..64, Default::default(), Default::default());
     let view = View { tip: TIP, polled: 20..64, lacking, ..View::default() };
-    let mut lacks = Lacks { view, owed: Vec::new() };
+    let mut lacks = Lacks { view, owed: Vec::new(), in_doubt: Default::default() };
 
     for step in steps.into_iter().take(32) {
         let mut heard = 0;

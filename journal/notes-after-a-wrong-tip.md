@@ -21,6 +21,8 @@ So the old rule stays, and applies within groups. Two facts keep it safe:
 - A file is deleted only below 512 others of its group, and only the top group is split, below at most 191. So over 256 higher files stay in the group of any deleted slot. Joining groups only adds to them.
 - The list of groups is stored as the file of slot 0. A program that knows no groups deletes that whenever it deletes anything, which joins all groups.
 
+`no_jumps_and_no_program_that_knows_none_get_a_slot_signed_twice` holds the rule to that over 200 seeds, half of them beside a program that knows no groups. It runs one claim at a time.
+
 | Option, not built | Why not |
 | --- | --- |
 | Files that name the forgotten ranges | An earlier program deletes without writing one. A listing can also miss a range while it is replaced |

@@ -43,27 +43,44 @@ pub(crate) fn claim(
     File::open(&folder)?.sync_all()?;
 
     let jumps = read_jumps(&path_of(0))?;
-    let (past, ahead) = jumps.split_at(jumps.partition_point(|&it| it <= slot));
-    let slots = *past.last().unwrap_or(&1)..=ahead.first().map_or(u64::MAX, |next| next - 1);
-    let mut group = Vec::new();
+    let mut noted = Vec::new();
     for entry in folder.read_dir()? {
         let name = entry?.file_name();
-        let noted = name.to_str().and_then(|it| it.strip_prefix(&prefix)?.parse::<u64>().ok());
-        group.extend(noted.filter(|it| slots.contains(it)));
+        noted.extend(name.to_str().and_then(|it| it.strip_prefix(&prefix)?.parse::<u64>().ok()));
     }
-    group.sort_unstable_by(|one, other| other.cmp(one));
-    if group.get(MOST_HIGHER - 1).is_some_and(|&it| it > slot) {
-        return Ok(false);
-    }
-    // Neither step is needed for safety. A group that has been split has no notes to spare for a second split.
-    match find_jump(&group).filter(|it| ahead.is_empty() && !jumps.contains(it)) {
-        Some(jump) => {
-            let past = &past[past.len().saturating_sub(MOST_JUMPS - 1)..];
-            _ = write_jumps(&folder, &path_of(0), &[past, &[jump]].concat());
-        }
-        None => group.iter().skip(KEPT).for_each(|&old| _ = fs::remove_file(path_of(old))),
+    // Neither step is needed for safety.
+    match judge(slot, noted, &jumps) {
+        Verdict::Refuse => return Ok(false),
+        Verdict::Split(jumps) => _ = write_jumps(&folder, &path_of(0), &jumps),
+        Verdict::Prune(old) => old.into_iter().for_each(|it| _ = fs::remove_file(path_of(it))),
     }
     Ok(true)
+}
+
+#[derive(Debug, PartialEq)]
+enum Verdict {
+    Refuse,
+    /// Sign, and store these jumps.
+    Split(Vec<u64>),
+    /// Sign, and delete these notes.
+    Prune(Vec<u64>),
+}
+
+fn judge(slot: u64, noted: impl IntoIterator<Item = u64>, jumps: &[u64]) -> Verdict {
+    let (past, ahead) = jumps.split_at(jumps.partition_point(|&it| it <= slot));
+    let slots = *past.last().unwrap_or(&1)..=ahead.first().map_or(u64::MAX, |next| next - 1);
+    let mut group = Vec::from_iter(noted.into_iter().filter(|it| slots.contains(it)));
+    group.sort_unstable_by(|one, other| other.cmp(one));
+    if group.get(MOST_HIGHER - 1).is_some_and(|&it| it > slot) {
+        return Verdict::Refuse;
+    }
+    // A group that has been split has no notes to spare for a second split.
+    match find_jump(&group).filter(|it| ahead.is_empty() && !jumps.contains(it)) {
+        Some(jump) => {
+            Verdict::Split([&past[past.len().saturating_sub(MOST_JUMPS - 1)..], &[jump]].concat())
+        }
+        None => Verdict::Prune(group.into_iter().skip(KEPT).collect()),
+    }
 }
 
 /// The first slot after a gap that is wider than all the notes above it.
@@ -99,7 +116,82 @@ fn write_jumps(folder: &Path, path: &Path, jumps: &[u64]) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
+
+    /// A folder in memory. A slot whose file is there has one attempt, so only the `deleted` ones are at risk.
+    #[derive(Default)]
+    struct Model {
+        noted: BTreeSet<u64>,
+        jumps: Vec<u64>,
+        deleted: BTreeSet<u64>,
+        splits: usize,
+    }
+
+    impl Model {
+        fn claim(&mut self, slot: u64, knows_jumps: bool) {
+            let is_new_attempt = self.noted.insert(slot);
+            let highest_first = self.noted.iter().rev().copied();
+            let verdict = match knows_jumps {
+                true => judge(slot, highest_first, &self.jumps),
+                false if self.noted.range(slot + 1..).count() >= MOST_HIGHER => Verdict::Refuse,
+                false => Verdict::Prune(highest_first.skip(KEPT).collect()),
+            };
+            assert!(verdict == Verdict::Refuse || !is_new_attempt || !self.deleted.contains(&slot));
+            match verdict {
+                Verdict::Refuse => {}
+                Verdict::Split(jumps) => (self.jumps, self.splits) = (jumps, self.splits + 1),
+                Verdict::Prune(old) => {
+                    // The jumps are the lowest file.
+                    if !knows_jumps && self.noted.len() >= KEPT {
+                        self.jumps.clear();
+                    }
+                    old.iter().for_each(|it| _ = self.noted.remove(it));
+                    self.deleted.extend(old);
+                }
+            }
+        }
+
+        /// The highest deleted slot of a group has the fewest notes above it.
+        fn assert_refuses_deleted(&self, seed: u64) {
+            for &end in self.jumps.iter().chain([&u64::MAX]) {
+                let Some(&slot) = self.deleted.range(..end).next_back() else { continue };
+                let verdict = judge(slot, self.noted.iter().copied(), &self.jumps);
+                assert_eq!(verdict, Verdict::Refuse, "slot {slot} of seed {seed}");
+                assert!(self.noted.range(slot + 1..).count() >= MOST_HIGHER);
+            }
+        }
+    }
+
+    /// Bug 13501. The tip jumps ahead, comes back to where it was, or goes anywhere below.
+    #[test]
+    fn no_jumps_and_no_program_that_knows_none_get_a_slot_signed_twice() {
+        let (mut splits, mut deleted) = (0, 0);
+        for seed in 0..200 {
+            let (mut random, mut model) = (ChaCha8Rng::seed_from_u64(seed), Model::default());
+            let mut run_ends = vec![1];
+            for _ in 0..30 {
+                let top = *model.noted.last().unwrap_or(&1);
+                let first = match random.random_range(0..5) {
+                    0 | 1 => top + random.random_range(1..5000),
+                    2 | 3 => *run_ends.choose(&mut random).unwrap(),
+                    _ => random.random_range(1..=top),
+                };
+                let end = first + random.random_range(1..300);
+                let knows_jumps = seed % 2 == 0 || random.random_bool(0.7);
+                (first..end).for_each(|slot| model.claim(slot, knows_jumps));
+                model.assert_refuses_deleted(seed);
+                run_ends.push(end);
+            }
+            (splits, deleted) = (splits + model.splits, deleted + model.deleted.len());
+        }
+        assert!(splits > 200 && deleted > 20_000, "{splits} {deleted}");
+    }
 
     #[test]
     fn a_slot_is_signed_only_under_its_first_attempt() {

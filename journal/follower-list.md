@@ -24,6 +24,18 @@ At most half of the list lies above the backlog, so the lowest quarter of a near
 
 A new call sends the whole list, and the node looks through it. So a client now calls again only once it can drop a quarter as many entries as it has.
 
+## Runs
+
+One node had 16 seats at 50 ms and tiny blocks, on a machine with three to four times as much work as cores. Readers were held to 1.1, 1.5 and 3 times the chain's rate, and the fastest reached only about 2.2. A client's root trailed its highest block by 512 slots.
+
+| Start | Build | Outcome |
+| --- | --- | --- |
+| 327,680 blocks behind | the rules above | No reader was ended. The command at 3 finished with every block once. At 1.1 and 1.5 it ran out of time, with no hole. Eight of nine clients' roots passed some blocks where the old ones met the new: see [bug 12503](bugs/12503-blocks-never-catches-up.md) |
+| 327,680 | `Blocks` asks for oldest first | Two of the three fastest clients' roots still did. The run was stopped |
+| 98,304 | the node keeps to that request | All nine clients got every block once, in order |
+
+The command read only 130 to 500 blocks a second there. The likely cause is that the node looks through its whole list after each cut, which was not measured.
+
 ## Left open
 
 If the log lacks a long stretch above a validator's root, and peers fill it more slowly than new blocks fill the list, the root does not move and the call ends.

@@ -517,3 +517,19 @@ async fn a_few_leaders_headers_only_delay_a_tower_conflict() {
     assert!(events.iter().any(|it| matches!(it, Kind::Conflict(it) if it.slot == slot)));
     node.fetch_block(slot, tower.block.id()).await.unwrap();
 }
+
+/// Bug 13601. The leader signs its turn early, or in its time.
+#[tokio::test]
+async fn one_leaders_tower_blocks_after_the_switch_accuse_nobody() {
+    for is_early in [false, true] {
+        let (mut rig, slot) = (solana_rig(1), TIP - 45);
+        start_all(&mut rig).await;
+        let node = &rig.nodes[&0];
+        go_on(node, Led::new(slot - 17, None, TOWER), 17, TOWER).await;
+        give(node, &Led::new(slot, None, Quirks::default()), 0..3).await;
+        let after = |nth| Led::new(slot + nth, None, Quirks::default());
+        go_on(node, after(0), if is_early { 1 } else { 8 }, Quirks::default()).await;
+        let events = go_on(node, after(8), 4, TOWER).await;
+        assert!(!events.iter().any(|it| matches!(it, Kind::Conflict(it) if it.slot == slot)));
+    }
+}

@@ -47,7 +47,7 @@ struct Doubt {
     /// `None` once the chain has gone on under Alpenglow.
     proof: Option<CheckedProof>,
     /// No block up to this slot shows how the chain has gone on.
-    undecided_until: u64,
+    newest_before: u64,
     /// The slot's logged sets may be a discarded block's, or two blocks', so it delivers no more.
     is_paused: bool,
 }
@@ -70,6 +70,12 @@ impl Switch {
     fn is_under_tower(&self) -> bool {
         let newer = self.newest.values().rev().take(NEWEST_BLOCKS / 2);
         2 * newer.clone().filter(|&&has_header| has_header).count() <= newer.len()
+    }
+
+    /// Whether this block and all of the last two turns' have no header. One leader's turn, even signed early, shows nothing.
+    fn goes_on_under_tower(&self, block: u64) -> bool {
+        let last_turns = self.newest.range(..=block).rev().take(LAGGING_SLOTS as usize);
+        last_turns.filter(|(_, has_header)| !**has_header).count() as u64 == LAGGING_SLOTS
     }
 
     fn has_left_tower(&self) -> bool {
@@ -148,9 +154,8 @@ impl Sequencer {
             self.append(Record::Parked { slot }, Bytes::new(), turn);
         }
         let newest = self.switch.newest.last_key_value().map_or(slot, |(&newest, _)| newest);
-        let undecided_until = newest.max(slot).saturating_add(LAGGING_SLOTS);
-        let doubt =
-            Doubt { proof: CheckedProof::new(kind, slot, proof), undecided_until, is_paused };
+        let newest_before = newest.max(slot);
+        let doubt = Doubt { proof: CheckedProof::new(kind, slot, proof), newest_before, is_paused };
         self.switch.doubts.entry(slot).or_insert(doubt).is_paused |= is_paused;
         if self.switch.doubts.len() > MOST_DOUBTS {
             self.switch.doubts.pop_first();
@@ -163,10 +168,12 @@ impl Sequencer {
         if self.switch.doubts.is_empty() {
             return;
         }
-        let is_towers =
-            self.switch.is_under_tower() && self.switch.newest.get(&block) == Some(&false);
+        let is_towers = self.switch.goes_on_under_tower(block);
         let wait = if is_towers { 0 } else { HELD_SLOTS };
-        let is_due = |it: &&mut Doubt| it.undecided_until.saturating_add(wait) < block;
+        // The blocks from before the conflict show nothing either.
+        let mut earlier = self.switch.newest.range(..=block).rev().map(|(&slot, _)| slot);
+        let first = earlier.nth(LAGGING_SLOTS as usize - 1).unwrap_or(0);
+        let is_due = |it: &&mut Doubt| it.newest_before.saturating_add(wait + 1) < first;
         let due = self.switch.doubts.values_mut().filter(is_due);
         let proofs = Vec::from_iter(due.filter_map(|it| it.proof.take()));
         for proof in proofs.into_iter().filter(|_| is_towers) {

@@ -238,7 +238,7 @@ async fn a_slot_that_is_made_again_under_alpenglow_gets_that_block_and_no_confli
     let genesis = cluster.state.lock().unwrap().1.sets[&229].last().unwrap()[0].clone();
     let mut root = Fragment::parse(&genesis, CHAIN).unwrap().root();
     let (mut parent, mut remade) = (Parent { slot: 229, id: root }, None);
-    for slot in 230..250 {
+    for slot in 230..258 {
         let plan = BlockPlan { chain_version: CHAIN, slot, parent_offset: 1, parent_id: root };
         let header = Marker::Header(parent).to_bytes();
         let plan = BlockEncoder::new(plan).plan(Shape::STANDARD, END_OF_BLOCK);
@@ -249,7 +249,7 @@ async fn a_slot_that_is_made_again_under_alpenglow_gets_that_block_and_no_confli
         remade.get_or_insert(root);
         cluster.state.lock().unwrap().1.sets.insert(slot, vec![set.fragments]);
     }
-    cluster.rpc.state().slot = 249;
+    cluster.rpc.state().slot = 257;
     let status = rig.until(|it| it.chain.as_ref().is_some_and(|it| it.late_blocks == 1)).await;
     assert!(status.conflicts.values().all(|&count| count == 0), "{status:?}");
     cluster.state.lock().unwrap().1.sets.remove(&230);

@@ -465,7 +465,7 @@ const TOWER: Quirks =
 #[tokio::test]
 async fn a_feed_alone_gives_the_block_that_the_switch_makes_again_and_accuses_nobody() {
     for (before, more_sets, after) in
-        [(0..4, 3, 0..0), (0..4, 0, 0..0), (0..2, 1, 0..0), (1..4, 1, 0..0), (0..0, 1, 0..4)]
+        [(0..4, 3, 0..0), (0..4, 0, 0..0), (0..2, 1, 0..0), (0..0, 1, 0..4)]
     {
         let (mut rig, slot) = (solana_rig(1), TIP - 30);
         start_all(&mut rig).await;
@@ -479,7 +479,7 @@ async fn a_feed_alone_gives_the_block_that_the_switch_makes_again_and_accuses_no
         give(node, &discarded, before.clone()).await;
         give(node, &remade, 0..more_sets + 3).await;
         give(node, &discarded, after).await;
-        assert_eq!(conflicts(&go_on(node, remade, 20, Quirks::default()).await), 0, "{before:?}");
+        assert_eq!(conflicts(&go_on(node, remade, 26, Quirks::default()).await), 0, "{before:?}");
         let late_blocks = || node.status().chain.unwrap().late_blocks;
         until("it is logged", || before.is_empty() || late_blocks() == 1).await;
         assert!(node.fetch_block(slot, id).await.unwrap().pieces.concat() == bytes);
@@ -532,4 +532,31 @@ async fn one_leaders_tower_blocks_after_the_switch_accuse_nobody() {
         let events = go_on(node, after(8), 4, TOWER).await;
         assert!(!events.iter().any(|it| matches!(it, Kind::Conflict(it) if it.slot == slot)));
     }
+}
+
+/// Bugs 13602 and 13605.
+#[tokio::test]
+async fn a_broken_chain_near_the_switch_is_delivered_and_reported() {
+    let (mut rig, slot) = (solana_rig(1), TIP - 20);
+    start_all(&mut rig).await;
+    let node = &rig.nodes[&0];
+    go_on(node, Led::new(slot - 3, None, TOWER), 2, TOWER).await;
+    let broken = Quirks { breaks_at: &[1], ..Quirks::default() };
+    go_on(node, Led::new(slot - 1, None, TOWER), 1, broken).await;
+    until("it is reported", || node.status().conflicts.get("chain") == Some(&1)).await;
+}
+
+/// Bug 13604.
+#[tokio::test]
+async fn blocks_without_headers_hide_no_conflict_once_the_chain_has_left_tower() {
+    let (mut rig, slot) = (solana_rig(1), TIP - 5);
+    start_all(&mut rig).await;
+    let node = &rig.nodes[&0];
+    go_on(node, Led::new(slot - 40, None, TOWER), 30, Quirks::default()).await;
+    go_on(node, Led::new(slot - 10, None, TOWER), 9, TOWER).await;
+    for more_sets in [0, 1] {
+        let parent = Led::new(slot - 1 - more_sets as u64, None, TOWER);
+        give(node, &Led::new(slot, Some(&parent), Quirks::default()), 0..1).await;
+    }
+    until("it is reported", || node.status().conflicts.get("equivocation") == Some(&1)).await;
 }

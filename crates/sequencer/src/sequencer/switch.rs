@@ -36,6 +36,8 @@ pub(super) struct Switch {
     /// For each of the newest blocks by slot, whether it has a header.
     newest: BTreeMap<u64, bool>,
     first_header: Option<u64>,
+    /// A chain leaves Tower only once.
+    has_switched: bool,
     /// The newest Tower block, but for any that came once the chain had left Tower.
     last_tower: Option<u64>,
     doubts: BTreeMap<u64, Doubt>,
@@ -60,6 +62,7 @@ impl Switch {
             self.newest.pop_first();
         }
         if has_header {
+            self.has_switched |= self.has_left_tower();
             self.first_header = Some(self.first_header.map_or(slot, |first| first.min(slot)));
         } else if self.is_under_tower() || Some(slot) < self.first_header {
             self.last_tower = self.last_tower.max(Some(slot));
@@ -69,7 +72,8 @@ impl Switch {
     /// Whether most of the newer half of those blocks have no header. Right after the switch, neither this nor the next holds.
     fn is_under_tower(&self) -> bool {
         let newer = self.newest.values().rev().take(NEWEST_BLOCKS / 2);
-        2 * newer.clone().filter(|&&has_header| has_header).count() <= newer.len()
+        !self.has_switched
+            && 2 * newer.clone().filter(|&&has_header| has_header).count() <= newer.len()
     }
 
     /// Whether this block and all of the last two turns' have no header. One leader's turn, even signed early, shows nothing.
@@ -80,7 +84,7 @@ impl Switch {
 
     fn has_left_tower(&self) -> bool {
         let headers = self.newest.values().filter(|&&has_header| has_header).count();
-        headers > 0 && 4 * headers >= 3 * self.newest.len()
+        4 * headers >= 3 * NEWEST_BLOCKS
     }
 }
 
@@ -148,7 +152,7 @@ impl Sequencer {
             return false;
         }
         // A block with a header can do without the Tower sets that it has not taken in.
-        let is_paused = !has_header || kind == ConflictKind::ChainBreak;
+        let is_paused = !has_header;
         // Its later sets are logged unchecked, so a restart must check them.
         if state.is_some_and(Slot::may_complete) && !self.parked.contains(&slot) {
             self.append(Record::Parked { slot }, Bytes::new(), turn);
@@ -181,12 +185,6 @@ impl Sequencer {
             self.switch.doubts.remove(&slot);
             self.switch.reporting = Some(slot);
             self.take(Arrival::Proof(proof), turn.now, turn.store);
-            // What was passed over meanwhile is checked now, and the slot goes on if nothing abandons it.
-            if let Some(state) = self.slots.get(&slot).filter(|it| it.may_complete()) {
-                let keys = Vec::from_iter(state.claims_from(0).map(|claim| claim.key));
-                self.check_against_others(&keys, turn);
-                self.backlog.push(slot, 1, ());
-            }
             self.switch.reporting = None;
         }
     }
@@ -221,7 +219,6 @@ fn may_be_of_two_protocols(
     match kind {
         ConflictKind::Equivocation if a.key().index == 0 => has_header || may_be_header,
         ConflictKind::Equivocation => a.chained_root() != b.chained_root(),
-        ConflictKind::ChainBreak => has_header || may_be_header,
         ConflictKind::PastEnd | ConflictKind::Parent => {
             *a.chained_root() != b.root() && *b.chained_root() != a.root()
         }

@@ -184,6 +184,7 @@ Within a subject, the decisions that still stand come first. The last column nam
 | [catching-up-by-measured-room](catching-up-by-measured-room.md) | The spare upload bounds a server's rate, and repair yields to live packets. | in part, by [one-upload-budget](one-upload-budget.md) |
 | [catching-up-from-afar](catching-up-from-afar.md) | Why a far node on a lossy link never caught up, and what cured it. | in part, by [catching-up-on-logged-sets](catching-up-on-logged-sets.md) |
 | [catching-up-speed](catching-up-speed.md) | The first measurements, when a node caught up by repair. | **by** [catching-up-on-logged-sets](catching-up-on-logged-sets.md) |
+| [a-starters-window-under-a-stale-tip](a-starters-window-under-a-stale-tip.md) | A starter with a stale tip logs more than half of its log, but only of its own window. | |
 
 ## Members, keys and observers
 

@@ -12,3 +12,8 @@ A failing seed of `nodes` is a bug in the node or in the check. A wrong check is
 | 6700 | Two wiped entrypoints said that nobody had a block of the third member, which was down | [They can't know of it](bugs/10320-wiped-members-forget-the-others.md) | Once two members of a cluster without a list have lost their disks, one of those speaks only for peers in reach, until it has known every member |
 
 The faults of the node among these runs were [bug 10160](bugs/10160-ready-on-the-word-of-a-replaced-primary.md) and [bug 10321](bugs/10321-ready-past-the-schedule.md).
+
+## The audit's spare
+
+One run of the audit's scenario `Moves` failed `no-silent-hole`. A spare ended a withheld parent 14.7 s after its child, where the window and 2 s are 12 s. Its primary had been dead for 3.2 s of that time, and the spare had said that it was cut off.
+The contract stops a slot's timer while a node reaches no peer. The check allowed for that after a partition, but not for a spare without its primary, and now does for both. A consumer that reads to the end is still owed every ending.

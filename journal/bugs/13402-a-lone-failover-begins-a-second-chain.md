@@ -10,6 +10,6 @@ A model testing [the new rule](../evidence.md) found it.
 
 **Fix.** It also goes by any block from before its log that its former primary or its spare has named. If the primary is dead, that block can't be checked, and the node offers no turn until the host names the parent.
 
-**What stays a limit.** The node remembers this only until it restarts, since a log can't take a block from before its start.
+**What is left.** The node remembers this only until it restarts, which is [bug 13005](13005-a-sole-member-forgets-that-its-chain-has-begun.md).
 
 **Test.** `lone_failover_begins_second_chain.py`.

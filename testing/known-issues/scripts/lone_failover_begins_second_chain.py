@@ -2,7 +2,8 @@
 
 Exit 1 if MayLead then offers any other parent than the newest block. With the primary dead, it
 may offer none at all.
-  kill=1 (the primary dies first)    control=1 (the spare is there from the start)
+  kill=1 (the primary dies first)    restart=1 (the spare restarts before it leads)
+  control=1 (the spare is there from the start)
 """
 
 from rigs.basics import CONTROL, opt, until
@@ -31,6 +32,9 @@ async def case(net: Net) -> bool:
     if opt("kill", 0):
         await primary.stop()
     await until(lambda: spare.set_identity(key), 30)
+    if opt("restart", 0):
+        await spare.stop()
+        await net.start([spare])
     turn = await (may_lead(spare, key, 0, 5000) if opt("kill", 0) else next_turn(spare, key))
     net.say(f"the newest block is in slot {newest}, and the node says: {turn}")
     return isinstance(turn, Turn) and turn.parent != newest

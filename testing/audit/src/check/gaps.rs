@@ -1,9 +1,11 @@
 //! A consumer can always tell a skipped slot from a missed one.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use crate::cut_off::NOTICED_WITHIN;
 use crate::findings::{Findings, hold};
+use crate::node::PRIMARY;
 use crate::proto::{event::Kind, subscribe_request::Start};
 use crate::record::{Conduct, Life, Record, SECOND, Seen, Slots};
 use crate::scenario::Scenario;
@@ -149,7 +151,13 @@ fn overdue_before_us(record: &Record, home: usize, life: &Life, scenario: &Scena
         life.events().map(|(_, got)| got.unix_us.saturating_sub(patience_us)..got.unix_us);
     let heals = || record.partitions.iter().filter(|it| it.side == [home]).map(|it| it.time.end);
     let is_resuming = |at_us| heals().any(|heal| (heal..heal + RESUMING_US).contains(&at_us));
-    let calm =
-        stretches.filter(|it| record.nodes[home].undisturbed(it.clone()) && !is_resuming(it.start));
+    // A spare's only peer is its primary, so it is cut off while that is down.
+    let has_peer = |time: &Range<u64>| {
+        scenario.spare() != Some(home)
+            || record.nodes[PRIMARY].undisturbed(time.start.saturating_sub(RESUMING_US)..time.end)
+    };
+    let calm = stretches.filter(|it| {
+        record.nodes[home].undisturbed(it.clone()) && !is_resuming(it.start) && has_peer(it)
+    });
     calm.map(|it| it.start).max().unwrap_or(0)
 }

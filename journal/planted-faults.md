@@ -41,7 +41,7 @@ All 26 are caught. "Simulator" is its quick batch of 200 seeds.
 | A cursor's mark ignored | `after_a_wipe_each_slot_goes_on_from_where_it_was` | yes |
 | Slots expire by the wall clock alone | `a_jump_of_the_clock_expires_nothing_until_it_has_lasted_a_window` | yes |
 | Ready before catching up | `a_wiped_node_is_ready_only_once_it_has_every_block_and_proof` | yes |
-| Peers are served while catching up | `a_node_that_is_catching_up_gives_peers_nothing` | it has no TLS server |
+| Peers are served while catching up | `a_node_that_is_catching_up_gives_peers_of_the_last_release_nothing` | it has no TLS server |
 | An unlisted key is served | `only_a_listed_key_of_the_same_chain_is_served` | it has no TLS server |
 | A fragment is relayed again when its set is recovered | | yes |
 | A peer's false offer is asked for without bound | | yes |

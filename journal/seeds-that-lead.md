@@ -28,3 +28,5 @@ Random faults seldom end in the very slot that their victim leads, and any secon
 The 23 include an old parent after a pause (12003), a second chain after a wipe (12002), and starters that lacked the blocks on each other's disks (10305), with and without a list and a cut.
 
 These seeds begin at 1,000,000,000, so that all lower ones keep their workloads. They have no slow follower: hosts that ask `MayLead` skip slots when the tip comes from an RPC, so a follower at a share of the full rate was not slow, and two of 200 seeds failed for that.
+
+Not covered: the lying peers turn a `List` into the older `Holdings`, so none lies about its newest blocks or about being ready.

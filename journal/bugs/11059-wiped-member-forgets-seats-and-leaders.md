@@ -12,6 +12,6 @@ Found by models testing starts, several proposers and a chain of one's own.
 
 **Tests.** `crates/node/tests/cluster/views.rs`.
 
-**A wrong lead.** One tester's script got no yes from `MayLead` even in its control. Its own chain sends the member's slots too, at the start of each round, so they have begun before the host sets the tip. With those slots left to the member, it got ten of ten.
+**A wrong lead.** A script that a model wrote to show it got no yes from `MayLead` even in its control. Its own chain sends the member's slots too, at the start of each round, so they have begun before the host sets the tip. With those slots left to the member, it got ten of ten.
 
 **Cost.** A start waits for one greeting before it catches up.

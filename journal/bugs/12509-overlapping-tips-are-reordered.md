@@ -2,7 +2,7 @@
 
 Status: open
 
-Found by a model that ran earlier testers' scripts on a new build.
+Found by a model that ran the scripts of older bugs on a new build.
 
 **How it shows.** `overlapping_tips_are_reordered.py` makes two calls at once, on two connections. The older tip won 223 times in 1,000 on a busy machine, and never on 0.7.0 or with calls in turn. The node is then a slot behind until the next call.
 

@@ -10,4 +10,4 @@ Found by the simulator of whole nodes, in seeds 61300590, 61300749 and 61302810.
 
 **A fix, not tried.** Count each staked key without a record as unreachable. That is true to what the node knows, but no node of a partly adopted chain could then ever say that nobody has a block. A program that asks until it gets that answer would never end.
 
-**Test.** `wiped_majority_denies_block.py`. The simulator excuses exactly this: a denial by a member that has lost its disk along with another, and has not learned of every member since its start.
+**Test.** `wiped_majority_denies_block.py`. The simulator excuses exactly this: a denial by a member that has lost its disk along with another, and has not learned of every member since its start. That excuse is wider than bug 10320's was, which ended once the member had known all on that disk. So the three seeds pass only because this bug is excused.

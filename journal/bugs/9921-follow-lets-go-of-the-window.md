@@ -10,4 +10,6 @@ Found by a model testing several proposers. No release had it.
 
 **Fix.** Of the node's window it lets go only as much as frees 2,048 entries, and it names a missing ancestor that it gives up on. The Python example forgets 2,000 entries at a time. With over 25 seats at 50 ms, the list is still shorter than the window.
 
-**Test.** `a_full_list_loses_its_older_half_but_little_of_the_window`.
+**Replaced.** That fix and its test went with [the rule for a follower's list](../follower-list.md).
+
+**Test.** `the_commands_follower_asks_for_the_holes_that_it_passes_and_names_those_it_gives_up`.

@@ -174,12 +174,14 @@ impl NodeHandle {
         let reloads = &self.reloads;
         let note_bad_file = |error: &NodeError| reloads.note_refusal(error, true);
         let (new, new_files) = self.read_files(files).inspect_err(note_bad_file)?;
-        let unfiled = new_files.lacked_of(&self.core);
+        let filed = new_files.filed();
+        let applied = self.apply(&new, new_files, files);
+        // Only now, since the new files may have ended the rotation.
+        let unfiled = self.core.lacked_at_start(&filed);
         if let Some(slots) = &unfiled {
             tracing::warn!(?slots, "a restart would lose leaders that no schedule file has now");
         }
         *reloads.unfiled.lock() = unfiled;
-        let applied = self.apply(&new, new_files, files);
         // The node can run on with such settings, and must still get its next schedule.
         *reloads.start_fault.lock() = self.check_start(&new).err().map(|why| {
             tracing::warn!("a start would fail: {why}");

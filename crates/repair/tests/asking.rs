@@ -274,6 +274,8 @@ fn a_seat_that_never_finishes_its_blocks_causes_few_polls_and_delays_no_other_se
         polls_at(&mut repairer, &view, millis);
         polls.push(repairer.counters().stall_polls);
     }
+    // The polls thin out as more slots get stuck.
+    assert!(polls[359] - polls[70] <= 40, "{} polls", polls[359] - polls[70]);
     assert!((1..=4).contains(&(polls[559] - polls[359])));
     assert!(polls[564] > polls[559]);
 }

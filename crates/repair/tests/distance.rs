@@ -36,6 +36,7 @@ struct Far {
     offered: u32,
     calls: VecDeque<(Duration, PublicKey, Call)>,
     called: BTreeSet<PublicKey>,
+    polled: BTreeSet<PublicKey>,
     now: Duration,
 }
 
@@ -52,6 +53,7 @@ impl Far {
             offered,
             calls: VecDeque::new(),
             called: BTreeSet::new(),
+            polled: BTreeSet::new(),
             now: Duration::ZERO,
         }
     }
@@ -65,7 +67,8 @@ impl Far {
                 let Action::Call { peer, call } = action else { continue };
                 let is_slow = matches!(scripted::request(&call), Request::Sets { .. });
                 let is_poll = matches!(call.request, Request::Holdings { .. });
-                let trips = if is_poll && self.called.insert(peer) || is_slow { 3 } else { 1 };
+                self.called.insert(peer);
+                let trips = if is_poll && self.polled.insert(peer) || is_slow { 3 } else { 1 };
                 self.calls.push_back((self.now + self.round_trip * trips, peer, call));
             }
             self.now += STEP;

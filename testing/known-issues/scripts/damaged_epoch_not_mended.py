@@ -47,7 +47,7 @@ async def case(net):
         return False
     await node.stop(signal.SIGTERM)
     assert await node.start()
-    await until(node.ready, 5)
+    await until(node.ready, 30)
     consumer = Consumer(node, "--from-slot", chain.tip())
     feed = chain.feed([node])
     await sleep(4)

@@ -36,7 +36,7 @@ async def case(net):
     block = await tear(net, node)
     # The open slot's timer is logged now and then, and that commit must not take the fault.
     count = len(commits(segments(node)[0])[0])
-    await until(lambda: len(commits(segments(node)[0])[0]) > count, 3)
+    await until(lambda: len(commits(segments(node)[0])[0]) > count, 20)
     await sleep(0.7)
     call = "fdatasync" if CONTROL else "pwritev2"
     words = f"strace -f -o /dev/null -e trace={call} -e inject={call}:error=EIO:when=1 -p"

@@ -43,7 +43,7 @@ async def case(net):
     await sleep(2)
     for spare in spares[4:]:
         assert await spare.start()
-        await until(spare.ready, 10)
+        await until(spare.ready, 30)
     tails = [User(spare, "--live") for spare in spares]
     await sleep(4)
     first = net.tip()

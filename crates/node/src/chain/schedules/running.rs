@@ -15,14 +15,16 @@ impl ScheduleFiles {
         core.check_filed(&self.from_files).map(|()| self.filed())
     }
 
-    fn filed(&self) -> Schedule {
+    pub(crate) fn filed(&self) -> Schedule {
         self.from_host.corrected_by(&self.from_files)
     }
+}
 
-    /// The first and last of the node's slots, from the tip on, that a start with these files would lack.
-    pub fn lacked_of(&self, core: &Core) -> Option<RangeInclusive<u64>> {
-        let at_start = core.layers.lock().schedule_at_start(&self.filed());
-        let coming = core.schedule().since(core.window().tip);
+impl Core {
+    /// The first and last of the node's slots, from the tip on, that a start with these files' leaders would lack.
+    pub(crate) fn lacked_at_start(&self, filed: &Schedule) -> Option<RangeInclusive<u64>> {
+        let at_start = self.layers.lock().schedule_at_start(filed);
+        let coming = self.schedule().since(self.window().tip);
         let mut lacked = coming.iter().map(|it| it.0).filter(|it| at_start.leader(*it).is_none());
         let first = lacked.next()?;
         Some(first..=lacked.last().unwrap_or(first))

@@ -19,7 +19,7 @@ impl Owner {
     }
 
     /// Whether any authentic fragment has come of this set or a later one of its slot, even if it was dropped since.
-    /// A closed slot has forgotten its sets, so it counts as having had its first.
+    /// A closed slot has forgotten its sets, so it counts as having had them all.
     pub fn knows_set_from(&self, SetKey { slot, index }: SetKey) -> bool {
         let has_row = |number| {
             let shard = self.shards.lock(number);
@@ -27,7 +27,7 @@ impl Owner {
         };
         match self.sets.slots.contains_key(&slot) {
             true => ShardSet::ALL.iter().any(has_row),
-            false => index == 0 && self.is_closed(slot),
+            false => self.is_closed(slot),
         }
     }
 
@@ -60,5 +60,21 @@ impl Owner {
     /// Whether the fragment would be discarded because its slot is closed.
     pub fn is_too_late(&self, fragment: Fragment<'_>) -> bool {
         self.is_closed(fragment.slot()) && !self.has_taken(fragment)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_types::Command;
+
+    use super::*;
+
+    /// Bug 13608.
+    #[test]
+    fn a_closed_slot_may_have_had_any_set() {
+        let (mut owner, later_set) = (Owner::default(), SetKey { slot: 5, index: 32 });
+        assert!(!owner.knows_set_from(later_set));
+        owner.command(Command::Close { slot: 5 });
+        assert!(owner.knows_set_from(later_set));
     }
 }

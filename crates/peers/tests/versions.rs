@@ -30,7 +30,8 @@ async fn agreed(
 async fn this_release_and_one_with_a_further_version_share_every_protocol_with_0_7_0() {
     let further = *PROTOCOL_VERSIONS.start()..=PROTOCOL_VERSIONS.end() + 1;
     for own in [PROTOCOL_VERSIONS, further] {
-        for expected in [(Protocol::Repair, 3), (Protocol::Transfer, 3), (Protocol::Greeting, 2)] {
+        // Both ends greet in this release's versions. mixed_handshakes.py checks the greeting with a real 0.7.0.
+        for expected in [(Protocol::Repair, 3), (Protocol::Transfer, 3), (Protocol::Greeting, 3)] {
             assert_eq!(agreed(own.clone(), OF_0_7_0, expected.0).await.unwrap(), expected);
             assert_eq!(agreed(OF_0_7_0, own.clone(), expected.0).await.unwrap(), expected);
         }

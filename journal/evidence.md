@@ -50,3 +50,8 @@ Each yes of `MayLead` also waits for one step of a worker. Each answer to a poll
 - Both sides of a cut may lead, and a cut of under 2 s goes unnoticed.
 - Peers of earlier releases that restarted on a quiet chain name no old block. If they are two thirds, a wiped member can still begin a second chain.
 - Without a peer list, a member whose record no reachable node has looks like a validator that runs no node. Once the others have five eighths of the stake, a denial does not count it as unreachable.
+
+## A cluster's first start is slower
+
+Three members and four observers that start together on loopback were all ready after 0.6 to 1.9 s before these changes, and after 1.0 to 3.0 s with them (14 runs each, all at once). A start now waits for a greeting, and an observer for a list of a ready upstream.
+`keelway testnet` gave its nodes 3 s, and failed one run of CI for that. It now allows 2 s more for a cluster, and 2 s more with observers. That time ends before its first slot, so no check of a run has changed.

@@ -50,7 +50,12 @@ fn start_up_time(options: &Options) -> std::io::Result<Duration> {
     // The first node waits 3 s for members that know it.
     let joining = Duration::from_secs(7) * (options.entrypoints > 0).into();
     let members_keys = Duration::from_secs(2) * options.member.is_some().into();
+    // Members greet each other before they catch up, and an observer then waits for its next poll of each.
+    let greetings = Duration::from_secs(2) * (options.nodes > 1).into();
+    let upstreams = Duration::from_secs(2) * (options.observers > 0).into();
     Ok(Duration::from_secs(3)
+        + greetings
+        + upstreams
         + members_keys
         + joining
         + options.start_over

@@ -31,6 +31,10 @@ PEAK_FLOOD = f"{PEAK} --attack peak-flood"
 ROUND = f"{APART} --load round --veth"
 EARLY = f"{APART} --stream early"
 DEDICATED = "--node-cores 3 --node-arg=--dedicated-cores=" + ",".join(map(str, CORES[:3]))
+RESTARTS = (
+    f"{APART} --veth --slot-ms 120 --block-bytes 26MB --faults kill"
+    " --fault-seconds 0.3 --fault-gap 2.3"
+)
 LIARS = "--lies unfinished-sets,shuffled-sets,equivocation --lie-every 3"
 TACTICS = [
     "early-copies",
@@ -60,8 +64,12 @@ CASES = {
     "bursts": f"{APART} --slot-ms 200 --block-bytes 2MB,5MB,1MB,4MB,3MB --burst-ms 20"
     " --attack late-set --late-set-ms 25 --data-only-every 4",
     "late-28mb": f"{APART} --attack late-set --late-set-ms 280",
-    "restarts": f"{APART} --veth --slot-ms 120 --block-bytes 26MB --faults kill"
-    " --fault-seconds 0.3 --fault-gap 2.3",
+    # A set comes over a slot late and frees 30 or 15 MB, after as much again has been logged.
+    "late-huge": f"{APART} --veth --slot-ms 300 --block-bytes 60MB,30MB --attack late-set"
+    " --late-set-ms 490 --late-set-at 0.5",
+    "restarts": RESTARTS,
+    # Each late set frees up to 11 MB.
+    "late-restarts": f"{RESTARTS} --attack late-set --late-set-ms 50",
     "forged-member": "--member 1 --node-cores 2 --consumer-cores 1 --attack bogus-wide",
     "round": ROUND,
     "round-no-rights": f"{ROUND} --rights buffers",
@@ -155,6 +163,7 @@ GROUPS = {
     ],
     "tactics": TACTICS,
     "rounds": ["round", "quiet-round", "round-hostile", "round-pulses", "round-faults"],
+    "tails": ["late-huge", "late-restarts", "bursts", "lone"],
     "costs": ["lone", "early", "bursts", "late-28mb", "restarts"],
 }
 COLUMNS = "case kpackets/s blocks p50 p99 p99.9 cores kernel MiB written notes"

@@ -39,7 +39,7 @@ def read_stamps(folder: Path) -> Stamps:
         for stage, key, index, time in RECORD.iter_unpack(path.read_bytes()):
             if stage == 0:
                 break
-            stamps[stage].setdefault((key, index), time)
+            stamps[stage][key, index] = min(time, stamps[stage].get((key, index), time))
     return stamps
 
 
@@ -64,7 +64,7 @@ def timelines(stamps: Stamps, is_early: bool) -> list[list[int]]:
     return found
 
 
-def summarise(sets: list[list[int]]) -> dict[str, Any]:
+def summarise(sets: list[list[int]], slowest_from: float = 0.99) -> dict[str, Any]:
     """The same figures as the floor gives, in microseconds."""
     sets = sorted(sets, key=lambda times: times[-1] - times[0])
 
@@ -80,7 +80,7 @@ def summarise(sets: list[list[int]]) -> dict[str, Any]:
         return (times[-1] - times[0]) / 1000
 
     quantiles = {"p50": quantile(0.5), "p99": quantile(0.99), "p999": quantile(0.999)}
-    return quantiles | {"mean": stages(0), "slowest": stages(0.99)}
+    return quantiles | {"mean": stages(0), "slowest": stages(slowest_from)}
 
 
 def threads(report: dict[str, Any]) -> str:

@@ -101,6 +101,9 @@ pub struct Plan {
     /// How late the first set of each block is sent.
     #[serde(default)]
     pub first_set_delay: Duration,
+    /// The delay is for the first set after this share of the block.
+    #[serde(default)]
+    pub late_set_at: f64,
     /// How long after its slot begins each honest block is sent.
     #[serde(default)]
     pub block_delay: Duration,
@@ -266,6 +269,7 @@ impl Plan {
             speed: options.speed,
             first_set_delay: options.late_set_ms.map_or(block_span / 2, millis)
                 * options.attack.contains(&Attack::LateSet).into(),
+            late_set_at: options.late_set_at.unwrap_or_default(),
             block_delay: Duration::from_secs(2)
                 * options.attack.contains(&Attack::LateBlocks).into(),
             batches: options.batches,

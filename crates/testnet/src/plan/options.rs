@@ -206,6 +206,9 @@ pub struct Options {
     /// The delay of the late-set attack [default: half of a block's time]
     #[arg(long, value_name = "MS", help_heading = "Traffic")]
     pub late_set_ms: Option<u16>,
+    /// This share of each block comes before its late set [default: none]
+    #[arg(long, value_name = "X", value_parser = share, help_heading = "Traffic")]
+    pub late_set_at: Option<f64>,
     /// One block in this many is sent without parity, and without loss
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..), help_heading = "Traffic")]
     pub data_only_every: Option<u64>,

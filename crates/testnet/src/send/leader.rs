@@ -183,7 +183,8 @@ impl Leader {
             timeline.gather_runs(&block.plan, span);
         }
         if !plan.first_set_delay.is_zero() {
-            timeline.delay_sets(0..1, plan.first_set_delay);
+            let late = (block.plan.sets.len() as f64 * plan.late_set_at) as usize;
+            timeline.delay_sets(late..late + 1, plan.first_set_delay);
         }
         if plan.looped_blocks && block.plan.lie.is_none() {
             let delay = LOOP_TIME.max(span * 2);

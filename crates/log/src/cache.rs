@@ -3,6 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
+
+use crate::Position;
+
 /// A quiet log gives its memory back, so that thousands fit on one machine.
 pub const KEEP_FOR: Duration = Duration::from_secs(1);
 
@@ -17,49 +21,81 @@ pub fn blob_memory_bytes(len: usize) -> usize {
     len.next_multiple_of(BLOB_CELL_BYTES) + BLOB_ENTRY_BYTES
 }
 
-/// Values that take memory, of which the oldest go first.
-pub struct Recent<T> {
-    items: VecDeque<Item<T>>,
+/// The blobs that readers get without the disk.
+///
+/// Most are read as soon as they are logged, so the newest are kept. But a set that waits for an earlier one is
+/// read only once that has come, which can be a whole block later. Such blobs go on to a second part, of borrowed memory.
+#[derive(Default)]
+pub struct BlobCache {
+    newest: Blobs,
+    awaited: Blobs,
+    /// The size of `awaited`.
+    pub lent_bytes: usize,
+}
+
+/// In the log's order. The oldest go first.
+#[derive(Default)]
+struct Blobs {
+    items: VecDeque<Item>,
     bytes: usize,
 }
 
-struct Item<T> {
-    value: T,
-    bytes: usize,
+struct Item {
+    position: Position,
+    blob: Bytes,
     added: Duration,
+    /// Until then, readers may have yet to come to it.
+    wanted_until: Duration,
 }
 
-impl<T> Default for Recent<T> {
-    fn default() -> Self {
-        Self { items: VecDeque::new(), bytes: 0 }
-    }
-}
-
-impl<T> Recent<T> {
-    pub fn push(&mut self, value: T, bytes: usize, now: Duration) {
-        self.bytes += bytes;
-        self.items.push_back(Item { value, bytes, added: now });
+impl BlobCache {
+    pub fn push(&mut self, position: Position, blob: Bytes, now: Duration) {
+        self.newest.push(Item { position, blob, added: now, wanted_until: Duration::ZERO });
     }
 
+    /// Leaves the newest blobs so much, and the awaited ones what has been lent.
     pub fn shrink(&mut self, most_bytes: usize, most_items: usize, now: Duration) {
-        while let Some(oldest) = self.items.front()
-            && (self.bytes > most_bytes
-                || self.items.len() > most_items
-                || now > oldest.added + KEEP_FOR)
-        {
-            self.bytes -= oldest.bytes;
-            self.items.pop_front();
+        while let Some(item) = self.newest.pop_excess(most_bytes, most_items, now) {
+            if now < item.wanted_until {
+                self.awaited.push(Item { added: now, ..item });
+            }
+        }
+        while self.awaited.pop_excess(self.lent_bytes, usize::MAX, now).is_some() {}
+    }
+
+    /// Says until when readers may have yet to come to a blob.
+    pub fn want_until(&mut self, position: Position, until: Duration) {
+        if let Some(at) = self.newest.index_of(position) {
+            self.newest.items[at].wanted_until = until;
         }
     }
 
-    pub fn oldest(&self) -> Option<&T> {
-        self.items.front().map(|item| &item.value)
+    /// It has every blob from here on.
+    pub fn whole_from(&self) -> Option<Position> {
+        self.newest.items.front().map(|item| item.position)
     }
 
-    /// Finds a value among ones that were pushed in the order of their keys.
-    pub fn find<K: Ord>(&self, key: K, key_of: impl Fn(&T) -> K) -> Option<&T> {
-        let found = self.items.binary_search_by_key(&key, |item| key_of(&item.value)).ok()?;
-        Some(&self.items[found].value)
+    pub fn get(&self, position: Position) -> Option<&Bytes> {
+        let mut parts = [&self.newest, &self.awaited].into_iter();
+        parts.find_map(|part| Some(&part.items[part.index_of(position)?].blob))
+    }
+}
+
+impl Blobs {
+    fn push(&mut self, item: Item) {
+        self.bytes += blob_memory_bytes(item.blob.len());
+        self.items.push_back(item);
+    }
+
+    fn pop_excess(&mut self, most_bytes: usize, most_items: usize, now: Duration) -> Option<Item> {
+        let is_full = self.bytes > most_bytes || self.items.len() > most_items;
+        let oldest = self.items.pop_front_if(|oldest| is_full || now > oldest.added + KEEP_FOR)?;
+        self.bytes -= blob_memory_bytes(oldest.blob.len());
+        Some(oldest)
+    }
+
+    fn index_of(&self, position: Position) -> Option<usize> {
+        self.items.binary_search_by_key(&position, |item| item.position).ok()
     }
 }
 

@@ -123,11 +123,11 @@ impl Room {
             || self.measure().free_bytes >= Some(TRANSFER_LOAN_BYTES as isize)
     }
 
-    /// Whether the log's cache may borrow: unused rows cover the loan, and the sets have no use for it.
-    pub fn can_lend_to_cache(&self) -> bool {
-        let wanted = 2 * CACHE_LOAN_BYTES - self.cache_loan_bytes.load(Relaxed);
-        self.unused_row_bytes() >= CACHE_LOAN_BYTES
-            && self.measure().free_bytes >= Some(wanted as isize)
+    /// How much the log's cache may borrow: unused rows cover the loan, and it leaves the sets as much free.
+    pub fn spare_for_cache(&self) -> usize {
+        let lent = self.cache_loan_bytes.load(Relaxed);
+        let free = self.measure().free_bytes.map_or(0, |free| lent.saturating_add_signed(free));
+        CACHE_LOAN_BYTES.min(self.unused_row_bytes()).min(free / 2)
     }
 
     pub fn note_cache_loan(&self, bytes: usize) {
@@ -201,14 +201,14 @@ mod tests {
     #[test]
     fn the_cache_borrows_only_free_memory_and_unused_rows_which_the_sets_then_lack() {
         let plan = MemoryPlan::new(&Settings::default()).unwrap();
-        assert!(!Room::new(plan, 1 << 20).can_lend_to_cache());
+        assert_eq!(Room::new(plan, 1 << 20).spare_for_cache(), 0);
         let room = Room::new(plan, 16 << 30);
         let before = room.measure().reserved_bytes;
         room.note_cache_loan(CACHE_LOAN_BYTES);
         assert_eq!(room.measure().reserved_bytes, before - CACHE_LOAN_BYTES);
-        assert!(room.can_lend_to_cache());
+        assert_eq!(room.spare_for_cache(), CACHE_LOAN_BYTES);
         room.note_rows(plan.sets.rows);
-        assert!(!room.can_lend_to_cache());
+        assert_eq!(room.spare_for_cache(), 0);
     }
 
     #[test]

@@ -143,7 +143,7 @@ impl Trial {
             now,
         )?;
         ledger.commit(now)?;
-        ledger.offer_cache_loan(!rivals.is_small);
+        ledger.offer_cache_loan(if rivals.is_small { 0 } else { keelway_ledger::CACHE_LOAN_BYTES });
         let consumer = Consumer::new(ledger.log().reader(), disk.clone())?;
 
         let relay = Relay::new(rivals.duty)?;

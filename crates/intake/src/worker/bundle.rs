@@ -164,8 +164,6 @@ impl<'a> Batch<'a> {
     }
 }
 
-const MOST_KEPT_REFUSED: usize = 32;
-
 impl Worker {
     /// The examples that it notes let the status tell a wrong setting or clock from an idle chain.
     pub(super) fn admit<'a>(&mut self, bytes: &'a [u8]) -> Result<Fragment<'a>, Outcome> {
@@ -187,24 +185,24 @@ impl Worker {
             self.counters.note_missed(slot, slot);
             return Err(Outcome::TurnedAway);
         }
-        self.keep_refused(fragment);
+        keep_refused(&mut self.refused, fragment, self.chain_version);
         Err(if slot > self.window.last { Outcome::TooNew } else { Outcome::TooOld })
     }
+}
 
-    /// Of a set's packets in a row, the highest data fragment and any parity fragment show all that it claims.
-    fn keep_refused(&mut self, fragment: Fragment<'_>) {
-        let last_two = self.refused.iter_mut().rev().take(2);
-        for kept in last_two.filter(|it| it.starts_with(fragment.signature())) {
-            let alike = Fragment::parse(kept, self.chain_version).ok();
-            if let Some(alike) = alike.filter(|it| it.is_data() == fragment.is_data()) {
-                if alike.is_data() && alike.position() < fragment.position() {
-                    fragment.bytes().clone_into(kept);
-                }
-                return;
+/// Of a set's packets in a row, the highest data fragment and any parity fragment show all that it claims.
+pub(super) fn keep_refused(refused: &mut Vec<Vec<u8>>, fragment: Fragment<'_>, chain_version: u16) {
+    let last_two = refused.iter_mut().rev().take(2);
+    for kept in last_two.filter(|it| it.starts_with(fragment.signature())) {
+        let alike = Fragment::parse(kept, chain_version).ok();
+        if let Some(alike) = alike.filter(|it| it.is_data() == fragment.is_data()) {
+            if alike.is_data() && alike.position() < fragment.position() {
+                fragment.bytes().clone_into(kept);
             }
+            return;
         }
-        if self.refused.len() < MOST_KEPT_REFUSED {
-            self.refused.push(fragment.bytes().to_vec());
-        }
+    }
+    if refused.len() < BATCH {
+        refused.push(fragment.bytes().to_vec());
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keelway_fragment::{Coding, Fragment, PartialSet, Positions, Root};
 
 use super::aside::Deferred;
-use super::bundle::{Arrival, Batch};
+use super::bundle::{Arrival, Batch, keep_refused};
 use super::{Load, Origin, Worker, reuse};
 use crate::shard::Standing;
 use crate::{Counters, Outcome, RelayFilter};
@@ -140,6 +140,13 @@ impl Worker {
                 let gate = batch.bundles[bundle].gate;
                 let is_duty = || is_duty(self.relay_filter.as_ref(), &first);
                 let outcome = match shard.standing(fragment, gate, is_duty) {
+                    Standing::Settled(Outcome::SlotClosed) => {
+                        batch.take(bundle, |it| {
+                            keep_refused(&mut self.refused, it.fragment, self.chain_version);
+                            false
+                        });
+                        Outcome::SlotClosed
+                    }
                     Standing::Settled(outcome) => outcome,
                     Standing::Finished => {
                         self.shared.finished.insert(

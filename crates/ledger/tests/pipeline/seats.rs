@@ -22,6 +22,7 @@ const SINGLE: Shape = Shape { k: 1, m: 1 };
 struct Chain {
     rig: Rig,
     keys: Vec<Keypair>,
+    leader: fn(u64) -> u64,
     schedule: Arc<Schedule>,
     tracker: WindowTracker,
     /// Each seat's last block.
@@ -30,8 +31,15 @@ struct Chain {
 
 impl Chain {
     fn new(memory: MemoryLimits, window: WindowSettings) -> Self {
-        let keys = Vec::from_iter((0..SEATS).map(|seat| Keypair::from_seed([seat as u8; 32])));
-        let leaders = (0..100_000).map(|slot| (slot, keys[(slot % SEATS) as usize].public()));
+        Self::with_leaders(memory, window, |slot| slot % SEATS)
+    }
+
+    /// `leader` gives the number of each slot's key.
+    fn with_leaders(memory: MemoryLimits, window: WindowSettings, leader: fn(u64) -> u64) -> Self {
+        let count = (0..100_000).map(leader).max().unwrap() as u16 + 1;
+        let seed = |key: u16| std::array::from_fn(|at| key.to_le_bytes()[at % 2]);
+        let keys = Vec::from_iter((0..count).map(|key| Keypair::from_seed(seed(key))));
+        let leaders = (0..100_000).map(|slot| (slot, keys[leader(slot) as usize].public()));
         let schedule = Arc::new(Schedule::from_leaders(leaders));
         let (source, now) = (TipSource::Clock { genesis_unix: Duration::ZERO }, at(FIRST_ROUND));
         let timing = SlotTiming::new(["50x16".parse().unwrap()]).unwrap();
@@ -41,7 +49,7 @@ impl Chain {
         let followed = schedule.clone();
         rig.pipeline.books.follow_schedule(move || followed.clone());
         let heads = Vec::from_iter(slots_of(FIRST_ROUND - 1).map(|slot| (slot, [0; 32])));
-        Self { rig, keys, schedule, tracker, heads }
+        Self { rig, keys, leader, schedule, tracker, heads }
     }
 
     fn begin_round(&mut self, round: u64) -> Window {
@@ -61,7 +69,7 @@ impl Chain {
         let sign_set = |index| {
             (plan.key.index, plan.coding.first_parity) = (index, index);
             plan.last_flags = if index + 1 == sets { END_OF_BLOCK } else { 0 };
-            let mut set = encode_set(&self.keys[seat], &plan, b"block");
+            let mut set = encode_set(&self.keys[(self.leader)(slot) as usize], &plan, b"block");
             (plan.chained_root, self.heads[seat]) = (set.root, (slot, set.root));
             set.fragments.remove(1)
         };
@@ -219,6 +227,29 @@ fn a_leader_that_opens_all_its_slots_at_once_expires_only_its_own() {
     chain.rig.send(&honest.concat());
     assert_eq!(chain.blocks(), (window.tip + 1..window.tip + SEATS).collect());
     assert!(chain.rig.pipeline.books.sequencer().snapshot().open.runs().flatten().count() <= 600);
+}
+
+/// Bug 12304.
+#[test]
+fn hostile_keys_that_each_open_one_slot_expire_no_honest_one_even_of_their_own_seat() {
+    const TIP: u64 = FIRST_ROUND * SEATS;
+    // Seat 0 passes to an honest key. Each earlier slot of four seats has a key of its own.
+    let leader = |slot| match slot % SEATS {
+        seat @ ..4 if slot < TIP - 4 * SEATS => SEATS + slot / SEATS % 200 * 4 + seat,
+        seat => seat,
+    };
+    let mut chain = Chain::with_leaders(MemoryLimits::default(), WindowSettings::default(), leader);
+    chain.begin_round(FIRST_ROUND);
+    chain.heads.iter_mut().for_each(|head| head.0 = TIP - 300 * SEATS);
+    let hostile = (TIP - 230 * SEATS..TIP - 30 * SEATS).filter(|slot| slot % SEATS < 4);
+    let flood = Vec::from_iter(hostile.map(|slot| chain.sign(slot, 2).remove(0)));
+    let slots = TIP - 3 * SEATS..TIP + SEATS;
+    let honest = Vec::from_iter(slots.clone().map(|slot| chain.sign(slot, 2)));
+    chain.rig.send(&Vec::from_iter(honest.iter().map(|packets| packets[0].clone())));
+    chain.rig.send(&flood);
+    chain.begin_round(FIRST_ROUND + 1);
+    chain.rig.send(&honest.concat());
+    assert_eq!(chain.blocks(), slots.collect());
 }
 
 #[test]

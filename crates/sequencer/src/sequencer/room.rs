@@ -4,8 +4,9 @@
 //! slots that are held outside it, and to sets that wait to be delivered.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, btree_map};
-use std::ops::Bound;
+use std::collections::{HashMap, btree_map};
+use std::hash::Hash;
+use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -33,6 +34,26 @@ fn most_open_slots(window: Window) -> usize {
     in_window.saturating_add(window.slot_length.scale(SPARE_OPEN_SLOTS)) as usize
 }
 
+/// With several seats, the slots whose honest blocks may be under way.
+fn current_slots(window: Window) -> Range<u64> {
+    let (round, seats) = (window.slot_length.duration(), window.slot_length.seats());
+    let rounds_behind = 1 + STALLED_AFTER.div_duration_f32(round) as u64;
+    let slots =
+        window.tip.saturating_sub(rounds_behind * seats)..window.tip.saturating_add(3 * seats);
+    if seats > 1 { slots } else { 0..0 }
+}
+
+/// Sorts slots by what each takes together with the earlier ones of its `group`. Equals keep their order.
+fn sort_by_running_total<K: Hash + Eq>(slots: &mut Vec<(u64, usize)>, group: impl Fn(u64) -> K) {
+    let mut totals = HashMap::<K, usize>::new();
+    let with_totals = slots.iter().map(|&(slot, amount)| {
+        let total = totals.entry(group(slot)).or_default();
+        *total += amount;
+        (*total, (slot, amount))
+    });
+    *slots = with_totals.sorted_by_key(|it| it.0).map(|it| it.1).collect();
+}
+
 impl Slot {
     /// The memory that it takes without its undelivered sets, in rows.
     pub fn own_rows(&self) -> usize {
@@ -56,7 +77,7 @@ impl Sequencer {
     }
 
     /// Closes slots while memory is short: held ones that have ended, oldest first, then open held ones, and
-    /// last the window's own. Among those, the payer that takes the most loses its ended and older slots first.
+    /// last the window's own. Among those, whoever is most [over its share](Self::by_share) loses its ended and older slots first.
     pub(super) fn make_room(&mut self, window: Window, turn: &mut Turn<'_>) {
         let (limit, mut used) = (self.limits.rows, self.slots.own_rows());
         let wanted = self.undelivered_sets() + limit / FREE_ONE_IN;
@@ -64,24 +85,37 @@ impl Sequencer {
         if used <= limit && (used + wanted <= limit || held().next().is_none()) {
             return;
         }
-        let mut slots = Vec::from_iter(self.slots.iter());
-        slots.sort_by_key(|&(&slot, state)| (!state.may_complete(), Reverse(slot)));
-        let mut taken = BTreeMap::new();
-        let ranked = slots.into_iter().map(|(&slot, state)| {
-            let (is_regular, rows) = (window.is_regular(slot), state.own_rows());
-            let rank = (is_regular || state.ending == Ending::Open).then(|| {
-                let with_earlier: &mut usize = taken.entry(self.payers.of(slot)).or_default();
-                *with_earlier += rows;
-                (is_regular, Reverse(*with_earlier))
-            });
-            (rank, slot, rows)
-        });
-        for (rank, slot, rows) in ranked.sorted_unstable() {
-            if used + if rank.is_none() { wanted } else { 0 } > limit {
+        let (spare, mut shared): (Vec<_>, Vec<_>) = (self.slots.iter())
+            .partition(|&(&slot, state)| !window.is_regular(slot) && state.ending != Ending::Open);
+        shared.sort_by_key(|&(&slot, state)| (!state.may_complete(), Reverse(slot)));
+        let with_rows = |(&slot, state): (&u64, &Box<Slot>)| (slot, state.own_rows());
+        let spare = Vec::from_iter(spare.into_iter().map(with_rows));
+        let mut shared = self.by_share(window, shared.into_iter().map(with_rows));
+        shared.sort_by_key(|&(slot, _)| !window.is_regular(slot));
+        let in_turn = spare.into_iter().map(|it| (it, wanted));
+        for ((slot, rows), wanted) in in_turn.chain(shared.into_iter().rev().map(|it| (it, 0))) {
+            if used + wanted > limit {
                 used -= rows;
                 self.close_now(slot, AbandonReason::Expired, turn);
             }
         }
+    }
+
+    /// Orders slots that each take so much of something, so that those which are most over their share come last.
+    /// Each payer's slots must be given with those that it needs most first.
+    ///
+    /// Seats share equally, since a seat can change keys in every round. Within a seat, the slots near the tip come
+    /// first, since only their own leaders can add to those. Payers share the rest.
+    fn by_share(
+        &self,
+        window: Window,
+        slots: impl Iterator<Item = (u64, usize)>,
+    ) -> Vec<(u64, usize)> {
+        let (current, mut slots) = (current_slots(window), Vec::from_iter(slots));
+        sort_by_running_total(&mut slots, |slot| self.payers.of(slot));
+        slots.sort_by_key(|(slot, _)| !current.contains(slot));
+        sort_by_running_total(&mut slots, |slot| window.seats.of(slot));
+        slots
     }
 
     fn above(&self, slot: u64) -> btree_map::Range<'_, u64, Box<Slot>> {
@@ -101,7 +135,7 @@ impl Sequencer {
         }
     }
 
-    /// Lets open slots expire while there are too many, those of the payer with the most first. Next go those
+    /// Lets open slots expire while there are too many, those most [over their share](Self::by_share) first. Next go those
     /// outside the regular window, those that nobody is delivering, and those that have waited longest.
     /// They go on collecting.
     pub(super) fn limit_open_slots(&mut self, turn: &mut Turn<'_>) {
@@ -124,13 +158,8 @@ impl Sequencer {
                 let since = self.timers.get(slot).copied().unwrap_or(Duration::MAX);
                 Reverse((window.is_regular(*slot), self.is_under_way(*slot), since))
             });
-            let mut counts = BTreeMap::new();
-            let ranked = open.into_iter().map(|slot| {
-                let count: &mut usize = counts.entry(self.payers.of(slot)).or_default();
-                *count += 1;
-                (*count, slot)
-            });
-            for (_, slot) in ranked.sorted_by_key(|it| it.0).skip(self.open_slots) {
+            let by_share = self.by_share(window, open.into_iter().map(|slot| (slot, 1)));
+            for (slot, _) in by_share.into_iter().skip(self.open_slots) {
                 self.abandon(slot, AbandonReason::Expired, turn);
             }
         }

@@ -57,6 +57,9 @@ const SLACK_BYTES: usize = 2 << 20;
 
 /// How often the node measures its memory while the sets take over a quarter of what is reserved.
 const MEASURE_EVERY: Duration = Duration::from_millis(5);
+/// Below that, it measures whenever their use has changed by this much. The rest of the process may have grown into
+/// their part, and the ledger, which would notice, may be waiting for the disk.
+const MEASURE_STEP_BYTES: usize = 4 << 20;
 
 /// Says whether this node has anyone to pass a set's position on to.
 pub type RelayFilter = Arc<dyn Fn(SetKey, u8) -> bool + Send + Sync>;
@@ -126,6 +129,8 @@ pub struct Owner {
     measured_at: Option<Duration>,
     /// What the sets' pages held then, idle cells included.
     measured_bytes: usize,
+    /// The same without idle cells.
+    measured_use: usize,
     packing: packing::Packing,
     closed: SlotSet,
     schedule: Arc<Schedule>,
@@ -179,7 +184,7 @@ impl Owner {
             self.lagging_pool_bytes.min(used + SLACK_BYTES).max(self.pool_bytes);
         let by_pages = memory.reserved_bytes.saturating_sub(memory.idle_bytes).max(with_loan);
         self.sets.pinned_bytes = self.pool_bytes - by_pages;
-        self.measured_bytes = used + memory.idle_bytes;
+        (self.measured_use, self.measured_bytes) = (used, used + memory.idle_bytes);
         self.packing.take_turn_if_due(memory, &self.shards, now);
         (self.reports.limit, self.measured_at) = (memory.reserved_bytes, Some(now));
     }
@@ -187,7 +192,8 @@ impl Owner {
     /// The monotonic time by which [`Owner::note_memory`] is wanted. It may be past.
     pub fn measure_due(&self) -> Option<Duration> {
         let is_in_use = self.used_bytes().max(self.measured_bytes) > self.reports.limit / 4;
-        self.measured_at.filter(|_| is_in_use).map(|at| at + MEASURE_EVERY)
+        let has_changed = self.used_bytes().abs_diff(self.measured_use) > MEASURE_STEP_BYTES;
+        self.measured_at.filter(|_| is_in_use || has_changed).map(|at| at + MEASURE_EVERY)
     }
 
     /// The tip's length and seats say who pays for each slot, and how much memory each payer is guaranteed.

@@ -3,3 +3,4 @@
 pub mod log_checks;
 pub mod old_packets;
 pub mod unlinked;
+mod waiting;

@@ -1,101 +1,197 @@
 //! Holds fragments against blocks that only the log still knows, so that their conflicts are reported. Authentic
 //! fragments from either side of the window also show that the tip may be wrong.
 //!
-//! Anyone can send these, and each can cost a search of the log. So they are [paced](crate::conflicts::log_checks),
-//! and those that find no room are not looked at.
+//! Anyone can send these, so they pass two steps, each at its own [pace](crate::conflicts::log_checks):
+//!
+//! 1. Signatures are checked in batches, and roots are looked up in the archive's index. That is cheap, and
+//!    sorts out what anyone can send: forgeries and repeats.
+//! 2. The rest are compared with sets that are read from the log. Leaders take turns, and repeats come last.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_fragment::{Authentic, Fragment, Root};
+use keelway_fragment::{
+    Authentic, Fragment, FragmentBuf, Root, Verifier, authenticate, climb, hash_leaves, peek_key,
+};
 use keelway_sequencer::Arrival;
+use keelway_stream::archive::ArchivedSet;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::conflicts::log_checks::{Checker, Paced, new_proof};
+use crate::conflicts::waiting::Waiting;
 use crate::core::Core;
 
-const MOST_WAITING: usize = 64;
+/// Full load's forgeries of 20 ms.
+const MOST_UNCHECKED: usize = 1024;
+const CHECKED_AT_ONCE: usize = 64;
+const MOST_SUSPECTS: usize = 256;
+const MOST_REPEATS: usize = 64;
+/// So that a stalled log keeps few.
+const MOST_WITH_LEDGER: usize = 64;
 
-type Waiting = Arc<Mutex<VecDeque<Vec<u8>>>>;
-
-/// One thread's checks.
+/// The checks of all workers' refused packets.
 pub struct OldPackets {
-    waiting: Waiting,
-    task: Paced<PacketChecker>,
+    /// By slot.
+    unchecked: Arc<Mutex<Waiting<Vec<u8>>>>,
+    task: Paced<SignatureChecker>,
 }
 
-struct PacketChecker {
+struct SignatureChecker {
     core: Arc<Core>,
-    waiting: Waiting,
+    unchecked: Arc<Mutex<Waiting<Vec<u8>>>>,
+    verifier: Verifier,
+    /// An answer for each fragment that waits for the ledger.
+    with_ledger: Vec<oneshot::Receiver<bool>>,
+    to_compare: Arc<Mutex<ToCompare>>,
+    comparer: Paced<Comparer>,
+}
+
+struct ToCompare {
+    /// By leader: those whose roots the log lacks.
+    suspects: Waiting<FragmentBuf>,
+    /// By slot. The index has only the start of each root, which a leader can match on purpose.
+    repeats: Waiting<FragmentBuf>,
+}
+
+struct Comparer {
+    core: Arc<Core>,
+    to_compare: Arc<Mutex<ToCompare>>,
     /// The last logged sets that packets were of. Of any other set, each packet may show more than the last.
     recent: VecDeque<Root>,
-    /// An answer for each packet that waits for the ledger, so that a stalled log keeps few.
-    with_ledger: Vec<oneshot::Receiver<bool>>,
 }
 
 impl OldPackets {
-    pub fn new(core: Arc<Core>) -> Self {
-        let waiting = Waiting::default();
-        let (recent, with_ledger) = Default::default();
-        let checker = PacketChecker { core, waiting: waiting.clone(), recent, with_ledger };
-        Self { waiting, task: Paced::new(checker) }
+    pub fn new(core: Arc<Core>, verifier: Verifier) -> Self {
+        let (suspects, repeats) = (Waiting::new(MOST_SUSPECTS), Waiting::new(MOST_REPEATS));
+        let to_compare = Arc::new(Mutex::new(ToCompare { suspects, repeats }));
+        let comparer = Comparer {
+            core: core.clone(),
+            to_compare: to_compare.clone(),
+            recent: VecDeque::new(),
+        };
+        let unchecked = Arc::new(Mutex::new(Waiting::new(MOST_UNCHECKED)));
+        let checker = SignatureChecker {
+            core,
+            unchecked: unchecked.clone(),
+            verifier,
+            with_ledger: Vec::new(),
+            to_compare,
+            comparer: Paced::new(comparer),
+        };
+        Self { unchecked, task: Paced::new(checker) }
     }
 
     /// Takes all of `packets`. Never waits for a check.
     pub fn offer(&self, packets: &mut Vec<Vec<u8>>) {
         if !packets.is_empty() {
-            let mut waiting = self.waiting.lock();
-            let room = MOST_WAITING - waiting.len();
-            waiting.extend(packets.drain(..).take(room));
-            drop(waiting);
+            let mut unchecked = self.unchecked.lock();
+            for packet in packets.drain(..) {
+                unchecked.push(peek_key(&packet).map_or(0, |key| key.slot), packet);
+            }
+            drop(unchecked);
             self.task.wake();
         }
     }
 }
 
-impl Checker for PacketChecker {
+impl Checker for SignatureChecker {
+    /// A third of a thread checks about as many forgeries as full load has.
+    const REST_PER_WORK: u32 = 2;
+
     fn check_next(&mut self) -> Option<Duration> {
-        let packet = self.waiting.lock().pop_front()?;
-        self.check(&packet);
+        let mut unchecked = self.unchecked.lock();
+        let packets = Vec::from_iter(std::iter::from_fn(|| unchecked.pop()).take(CHECKED_AT_ONCE));
+        drop(unchecked);
+        packets.first()?;
+        let (chain_version, schedule) = (self.core.settings.chain_version, self.core.schedule());
+        let parsed = packets.iter().filter_map(|it| Fragment::parse(it, chain_version).ok());
+        let (fragments, leaders): (Vec<_>, Vec<_>) =
+            parsed.filter_map(|it| Some((it, *schedule.leader(it.slot())?))).unzip();
+        let (mut hashed, mut rooted, mut verdicts) = Default::default();
+        hash_leaves(&fragments, &mut hashed);
+        climb(&hashed, &mut rooted);
+        let checks = Vec::from_iter(rooted.into_iter().zip(leaders));
+        authenticate(&checks, &mut self.verifier, &mut verdicts);
+        for authentic in verdicts.into_iter().flatten() {
+            if self.note_slot(authentic.fragment().slot()) {
+                self.sort(authentic);
+            }
+        }
         Some(Duration::ZERO)
     }
 }
 
-impl PacketChecker {
-    fn check(&mut self, packet: &[u8]) -> Option<()> {
-        let fragment = Fragment::parse(packet, self.core.settings.chain_version).ok()?;
-        let (slot, schedule) = (fragment.slot(), self.core.schedule());
-        let root = *Authentic::check(fragment, schedule.leader(slot)?)?.root();
-        let window = self.core.window();
+impl SignatureChecker {
+    /// Tells the tip's trackers of an authentic fragment. Returns whether the node may know its slot.
+    fn note_slot(&self, slot: u64) -> bool {
+        let (core, window) = (&self.core, self.core.window());
         if slot > window.last {
-            self.core.tip.lock().note_early_fragment(slot, &schedule, self.core.now());
+            core.tip.lock().note_early_fragment(slot, &core.schedule(), core.now());
+        } else if slot < window.first {
+            core.tip.lock().note_old_fragment(slot, &core.schedule(), core.now());
         }
         if window.may_lag() && slot > window.held_above {
-            let mut newest = self.core.rpcs.newest_refused.lock();
+            let mut newest = core.rpcs.newest_refused.lock();
             *newest = newest.max(Some(slot));
-            return None;
-        } else if slot > window.last {
-            return None;
-        } else if slot < window.first {
-            self.core.tip.lock().note_old_fragment(slot, &schedule, self.core.now());
+            return false;
         }
-        (!self.recent.contains(&root)).then_some(())?;
-        self.with_ledger.retain(oneshot::Receiver::is_empty);
-        if self.with_ledger.len() < MOST_WAITING {
-            self.with_ledger.push(self.core.enter(vec![Arrival::OldFragment(fragment.to_buf())]));
+        slot <= window.last
+    }
+
+    fn sort(&mut self, authentic: Authentic<'_>) {
+        let fragment = authentic.fragment();
+        let (key, copy) = (fragment.key(), fragment.to_buf());
+        let logged = neighbours(&self.core, fragment);
+        if logged.iter().any(|set| set.start() == key.index && set.may_have_root(authentic.root()))
+        {
+            self.to_compare.lock().repeats.push(key.slot, copy);
+        } else {
+            // Only the sequencer knows the sets that are incomplete.
+            self.with_ledger.retain(oneshot::Receiver::is_empty);
+            if self.with_ledger.len() < MOST_WITH_LEDGER {
+                self.with_ledger.push(self.core.enter(vec![Arrival::OldFragment(copy.clone())]));
+            }
+            if !logged.is_empty() {
+                self.to_compare.lock().suspects.push(authentic.signer().0[0].into(), copy);
+            }
         }
-        // A slot may have holes, so both neighbours count, and the last set, which may end the block.
-        let sets = self.core.archive.sets(slot).ok()?;
-        let after = sets.partition_point(|set| set.start() <= fragment.key().index);
-        let mut places = vec![after.saturating_sub(1), after, sets.len().saturating_sub(1)];
-        places.dedup();
-        for &set in places.into_iter().filter_map(|place| sets.get(place)) {
+        self.comparer.wake();
+    }
+}
+
+/// The logged sets that a fragment may conflict with. A slot may have holes, so both neighbours count, and the last
+/// set, which may end the block.
+fn neighbours(core: &Core, fragment: Fragment<'_>) -> Vec<ArchivedSet> {
+    let sets = core.archive.sets(fragment.slot()).unwrap_or_default();
+    let after = sets.partition_point(|set| set.start() <= fragment.key().index);
+    let mut places = vec![after.saturating_sub(1), after, sets.len().saturating_sub(1)];
+    places.dedup();
+    places.into_iter().filter_map(|place| sets.get(place).copied()).collect()
+}
+
+impl Checker for Comparer {
+    fn check_next(&mut self) -> Option<Duration> {
+        let mut waiting = self.to_compare.lock();
+        let fragment = waiting.suspects.pop().or_else(|| waiting.repeats.pop())?;
+        drop(waiting);
+        self.compare(fragment.view());
+        Some(Duration::ZERO)
+    }
+}
+
+impl Comparer {
+    fn compare(&mut self, fragment: Fragment<'_>) {
+        let root = fragment.root();
+        if self.recent.contains(&root) {
+            return;
+        }
+        for set in neighbours(&self.core, fragment) {
             let Some(Ok(logged)) = self.core.archive.read_sets(vec![set]).next() else { continue };
             if *logged.root() == root {
                 self.recent.push_front(root);
-                self.recent.truncate(MOST_WAITING);
+                self.recent.truncate(MOST_REPEATS);
                 break;
             }
             if let Some(proof) = new_proof(&self.core, fragment, &logged) {
@@ -103,6 +199,5 @@ impl PacketChecker {
                 break;
             }
         }
-        Some(())
     }
 }

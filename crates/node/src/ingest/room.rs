@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicIsize, AtomicUsize};
 
 use keelway_ledger::CACHE_LOAN_BYTES;
 use keelway_types::{ROW_BYTES, SetMemory};
+use parking_lot::Mutex;
 
 use crate::settings::MemoryPlan;
 
@@ -43,6 +44,7 @@ pub struct Room {
     last_resident_bytes: AtomicIsize,
     /// The least that was resident since the heap was last trimmed.
     trimmed_to_bytes: AtomicIsize,
+    trimming: Mutex<()>,
     /// See [`crate::Host::owns_heap`].
     owns_heap: bool,
     /// Without `/proc`, the sets keep to what is reserved.
@@ -67,6 +69,7 @@ impl Room {
             undurable_bytes,
             last_resident_bytes,
             trimmed_to_bytes,
+            trimming: Mutex::new(()),
             owns_heap: true,
             statm,
         }
@@ -85,9 +88,13 @@ impl Room {
 
     /// Gives the heap's free pages back if half of the margin is gone. They belong to the thread that
     /// took them, so the others take more. It can hold up those threads for milliseconds.
+    ///
+    /// Call it after each measurement. Workers measure too, so a write that hangs does not keep it from running.
     pub fn trim_heap_if_short(&self) {
         let resident = self.last_resident_bytes.load(Relaxed);
-        if self.is_trim_due(resident) {
+        if self.is_trim_due(resident)
+            && let Some(_alone) = self.trimming.try_lock()
+        {
             // SAFETY: it takes no pointer, and any thread may call it.
             #[cfg(target_env = "gnu")]
             #[expect(unsafe_code, reason = "no safe wrapper has it")]

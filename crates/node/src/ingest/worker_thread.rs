@@ -48,7 +48,7 @@ pub struct WorkerThread {
     index: usize,
     worker: Worker,
     relay: Relay,
-    old_packets: OldPackets,
+    old_packets: Arc<OldPackets>,
     reader: Reader,
     /// When it last asked the port for the duplicates that were filtered.
     asked_port_at: Duration,
@@ -71,11 +71,17 @@ enum Found {
 }
 
 impl WorkerThread {
-    pub fn new(core: Arc<Core>, index: usize, worker: Worker, relay: Relay) -> Self {
+    pub fn new(
+        core: Arc<Core>,
+        index: usize,
+        worker: Worker,
+        relay: Relay,
+        old_packets: Arc<OldPackets>,
+    ) -> Self {
         Self {
             reader: Reader::new(),
             asked_port_at: Duration::ZERO,
-            old_packets: OldPackets::new(core.clone()),
+            old_packets,
             core,
             index,
             worker,
@@ -333,6 +339,8 @@ impl WorkerThread {
             let taken = owner.used_bytes().saturating_sub(used_before);
             memory.free_bytes = memory.free_bytes.map(|free| free - taken as isize);
             owner.note_memory(memory, now);
+            drop(owner);
+            core.room.trim_heap_if_short();
         }
         if has_report {
             core.ledger_thread.unpark();

@@ -252,6 +252,8 @@ impl NodeHandle {
         }
         relay.pass_on(&mut relayed);
         core.ledger_thread.unpark();
+        // The memory may be due to be measured.
+        core.wake_for_deadline();
     }
 }
 

@@ -86,9 +86,10 @@ impl Sequencer {
             return;
         }
         let (spare, mut shared): (Vec<_>, Vec<_>) = (self.slots.iter())
-            .partition(|&(&slot, state)| !window.is_regular(slot) && state.ending != Ending::Open);
-        shared.sort_by_key(|&(&slot, state)| (!state.may_complete(), Reverse(slot)));
-        let with_rows = |(&slot, state): (&u64, &Box<Slot>)| (slot, state.own_rows());
+            .map(|(&slot, state)| (slot, &**state))
+            .partition(|&(slot, state)| !window.is_regular(slot) && state.ending != Ending::Open);
+        shared.sort_by_key(|&(slot, state)| (!state.may_complete(), Reverse(slot)));
+        let with_rows = |(slot, state): (u64, &Slot)| (slot, state.own_rows());
         let spare = Vec::from_iter(spare.into_iter().map(with_rows));
         let mut shared = self.by_share(window, shared.into_iter().map(with_rows));
         shared.sort_by_key(|&(slot, _)| !window.is_regular(slot));

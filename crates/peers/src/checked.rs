@@ -229,6 +229,11 @@ impl OpenCalls {
         self.0.push_back(call);
     }
 
+    /// The call that the next reply is to.
+    pub fn oldest(&self) -> Option<&Call> {
+        self.0.front()
+    }
+
     /// `None` if the reply is not to the oldest open call, as replies come in order.
     pub fn check(&mut self, reply: Reply, leaders: &impl Leaders) -> Option<CheckedReply> {
         let call = self.0.pop_front_if(|call| call.id == reply.id)?;

@@ -18,7 +18,7 @@ use keelway_peers::{Holding, Request};
 /// A partner with this many indices of a slot open is getting through it quickly.
 const STREAMING_INDICES: u32 = 2048;
 /// Repaired fragments of older slots than this are not relayed, so whole sets will do.
-const FRESH_TIME: Duration = Duration::from_millis(3200);
+pub(super) const FRESH_TIME: Duration = Duration::from_millis(3200);
 /// A step weighs this many of a partner's slots against each other, beside those that are asked for.
 const SLOTS_AHEAD: usize = 384;
 /// Each stretch of an offer costs about as much work as this many indices.

@@ -275,8 +275,11 @@ impl Repairer {
             let is_due = listed_at.is_none()
                 && !self.parents.has_listed(&partner.identity)
                 && partner.polled_at.is_none_or(|at| !self.parents.is_new(at));
-            if (is_quiet || is_due) && partner.kind != Kind::Follower {
-                self.poll(at, &view.polled, view, now, out);
+            match partner.kind {
+                Kind::Follower => {}
+                _ if is_due => self.poll(at, &view.polled, view, now, out),
+                _ if is_quiet => self.poll_for_news(at, &view.polled, view, now, out),
+                _ => {}
             }
         }
         if view.seeks_first_block && empty_below < u64::MAX && now >= self.parents.next_visit {

@@ -8,7 +8,8 @@ use keelway_fragment::{Positions, Root, WholeSet};
 use keelway_types::{ConflictKind, LeakyBucket, SlotSet};
 
 use keelway_peers::{
-    Answer, Holding, MAX_ANSWER_RANGES, MAX_OFFERED_SLOTS, MAX_REPLY_FRAGMENTS, Proof, Request,
+    Answer, Holding, MAX_ANSWER_RANGES, MAX_OFFERED_SLOTS, MAX_REPLY_FRAGMENTS, PackedPoll, Proof,
+    Request,
 };
 
 /// A node's durable records. What is trimmed is left out.
@@ -128,24 +129,34 @@ pub fn answer_unready(
     let Request::Holdings { first_slot, salt, fingerprints } = request else {
         return Answer::CatchingUp;
     };
-    let polled = *first_slot..first_slot.saturating_add(fingerprints.len() as u64);
-    let led = SlotSet::from_iter(polled.filter(|&slot| has_led(slot)));
+    // The asker has every block of a longer run.
+    let single = PackedPoll::runs(fingerprints).filter(|(run, _)| run.len() == 1);
+    let single = single.filter_map(|(run, _)| first_slot.checked_add(run.start as u64));
+    let led = SlotSet::from_iter(single.filter(|&slot| slot < u64::MAX && has_led(slot)));
     let held = led.within(0..u64::MAX).flat_map(|slots| store.holdings(slots));
     let own = differing(held, *first_slot, *salt, fingerprints);
     if own.is_empty() { Answer::CatchingUp } else { offer(own, *salt) }
 }
 
-/// Those of a poll's slots in which the asker holds something else.
+/// What is `held` of the poll's runs in which the asker holds something else.
 fn differing(
     held: impl IntoIterator<Item = (u64, Holding)>,
     first_slot: u64,
     salt: u64,
     fingerprints: &[u32],
 ) -> Vec<(u64, Holding)> {
-    let differs = |(slot, held): &(u64, Holding)| {
-        held.fingerprint(salt) != fingerprints[(slot - first_slot) as usize]
-    };
-    held.into_iter().filter(differs).take(MAX_OFFERED_SLOTS).collect()
+    let (mut held, mut differing) = (held.into_iter().peekable(), Vec::new());
+    for (run, theirs) in PackedPoll::runs(fingerprints) {
+        let (before, end) = (differing.len(), first_slot.saturating_add(run.end as u64));
+        differing.extend(std::iter::from_fn(|| held.next_if(|(slot, _)| *slot < end)));
+        // An asker that holds nothing differs from anything, so that needs no hash.
+        let own = differing[before..].iter().map(|(_, held)| held.fingerprint(salt));
+        if theirs != 0 && PackedPoll::matches(own, theirs) {
+            differing.truncate(before);
+        }
+    }
+    differing.truncate(MAX_OFFERED_SLOTS);
+    differing
 }
 
 fn offer(mut holdings: Vec<(u64, Holding)>, salt: u64) -> Answer {
@@ -215,6 +226,8 @@ pub struct RateLimit {
     all: LeakyBucket,
     /// One answer of a transfer can take seconds of a low rate, and repair must not wait for that.
     repair: LeakyBucket,
+    /// Until then the peer counts as running transfers.
+    transfers_until: Duration,
     seats: u64,
 }
 
@@ -223,6 +236,10 @@ impl RateLimit {
     const BURST: Duration = Duration::from_millis(200);
     /// Only transfers are held to the node's spare upload. So live repair gets a tenth of a high rate, or this.
     const LIVE_BYTES_PER_S: u64 = 100 << 20;
+    /// While a peer runs transfers, its polls, surveys and live repair leave them one part in so many of its rate.
+    const LEAST_SHARE_ONE_IN: u32 = 4;
+    /// It runs transfers for this long after its last one is paid for.
+    const TRANSFERS_LAST: Duration = Duration::from_secs(1);
     /// A node whose sockets are backed up charges this many times as much for its time on an answer.
     pub const BACKED_UP_COST: u32 = 4;
 
@@ -231,14 +248,14 @@ impl RateLimit {
         self.seats = seats;
     }
 
-    /// When the peer's next request may be served. Transfers get what live repair leaves.
+    /// When the peer's next request may be served. Transfers get what the other requests leave.
     pub fn opens_at(&self, is_transfer: bool) -> Duration {
         if is_transfer { self.all.due(Self::BURST / 2) } else { self.repair.due(Self::BURST) }
     }
 
     /// Whether it is as good as new, and can be forgotten.
     pub fn is_paid(&self, now: Duration) -> bool {
-        self.all.debt(now).is_zero()
+        self.all.debt(now).is_zero() && self.repair.debt(now).is_zero()
     }
 
     /// Charges for `request`, whose answer took `bytes`, and a worker for the time `work`.
@@ -273,7 +290,11 @@ impl RateLimit {
         let by_size = Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64);
         let cost = least.max(by_size).max(work);
         self.all.charge(cost, now);
-        if !is_transfer {
+        if is_transfer {
+            self.transfers_until = self.all.due(Duration::ZERO) + Self::TRANSFERS_LAST;
+        } else if now < self.transfers_until {
+            self.repair.charge(cost + cost / (Self::LEAST_SHARE_ONE_IN - 1), now);
+        } else {
             self.repair.charge(cost, now);
         }
     }

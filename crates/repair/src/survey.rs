@@ -4,17 +4,18 @@
 //! The answers become offers like any others. That is all that it takes to fill an outage, to reach
 //! back to the host's root, and to learn of the other side's blocks after a partition.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use super::partner::Partner;
 use super::{Action, Leaders, Repairer, View};
 use keelway_peers::checked::Offers;
-use keelway_peers::{MAX_SURVEY_RANGES, Request};
+use keelway_peers::{Holding, MAX_SURVEY_RANGES, Request};
 
 /// While old slots are being delivered, partners are surveyed this often. They may be filling too.
 const FILLING_PERIOD: Duration = Duration::from_secs(1);
-/// The next page is asked for when fewer offers than this are left.
+/// The next page is asked for when fewer offers than this are left for each seat.
 const OFFERS_AHEAD: usize = 64;
 
 /// How far one partner has told what it holds.
@@ -84,6 +85,16 @@ impl Partner {
     }
 }
 
+/// The parts of `hole` that a partner has not yet offered as whole blocks.
+fn unoffered(hole: Range<u64>, offers: [&BTreeMap<u64, Holding>; 2]) -> Vec<Range<u64>> {
+    let offers = offers.into_iter().flat_map(|it| it.range(hole.clone()));
+    let whole = BTreeSet::from_iter(offers.filter(|it| it.1.id.is_some()).map(|it| *it.0));
+    let mut start = hole.start;
+    let parts = whole.into_iter().chain([hole.end]);
+    let parts = parts.map(|end| std::mem::replace(&mut start, end.saturating_add(1))..end);
+    parts.filter(|part| !part.is_empty()).collect()
+}
+
 impl Repairer {
     /// Slots from this one on count as the window: a node that is catching up is owed them.
     ///
@@ -111,13 +122,14 @@ impl Repairer {
         let window_from = self.window_from(view);
         let is_tip_stale = window_from > view.polled.start;
         let delivered_at = self.partners.iter().filter_map(|it| it.survey.delivered_at).max();
+        let offers_ahead = OFFERS_AHEAD * view.slot_length.seats() as usize;
         for partner in &mut self.partners {
             // A primary that is cut off tells its spare so in polls, and still lists its blocks.
             let lists = partner.is_serving || (self.roster.is_spare() && partner.has_answered());
             let outside = [&partner.offers, &partner.late_offers]
                 .into_iter()
                 .flat_map(|it| it.range(..view.polled.start).chain(it.range(view.polled.end..)));
-            let outside = outside.take(OFFERS_AHEAD).count();
+            let outside = outside.take(offers_ahead).count();
             let survey = &mut partner.survey;
             if !lists || survey.open_id.is_some() {
                 continue;
@@ -145,14 +157,16 @@ impl Repairer {
             } else if survey.is_finished() {
                 continue;
             }
-            if outside >= OFFERS_AHEAD && survey.listed_below > 0 {
+            if outside >= offers_ahead && survey.listed_below > 0 {
                 // The outage may not fit in the log, and only the newest blocks can move the tip.
                 if !is_tip_stale || survey.listed_below > window_from {
                     continue;
                 }
                 (survey.listed_below, survey.has_skipped) = (window_from, true);
             }
-            let mut holes = view.surveyed(survey.listed_below..survey.end, &self.budget);
+            let holes = view.surveyed(survey.listed_below..survey.end, &self.budget);
+            let mut holes =
+                holes.flat_map(|it| unoffered(it, [&partner.offers, &partner.late_offers]));
             let slots: Vec<_> = holes.by_ref().take(MAX_SURVEY_RANGES).collect();
             if slots.is_empty() {
                 survey.listed_below = u64::MAX;
@@ -160,6 +174,7 @@ impl Repairer {
             }
             survey.page_end = holes.next().map_or(u64::MAX, |next| next.start);
             survey.sent_at = now;
+            drop(holes);
             partner.survey.open_id = Some(partner.call(Request::Blocks { slots }, now, out));
         }
     }

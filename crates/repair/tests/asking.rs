@@ -305,14 +305,18 @@ fn partners_take_turns_at_the_short_polls_of_a_chain_with_seats() {
     assert!(short.windows(4).all(|turn| BTreeSet::from_iter(turn).len() == 4), "{short:?}");
 }
 
-/// Bug 10304. The peer never answers.
+/// Bugs 10304, 10307 and 12401. The answer moves every 5 s for some time, and never ends.
 #[test]
-fn a_poll_of_a_window_of_many_seats_gets_longer_for_its_answer() {
-    for (slots, seconds) in [(168, 2), (21_249, 6)] {
-        let (mut repairer, mut view) = start(1, slots);
+fn a_poll_of_a_window_of_many_seats_gets_longer_while_its_answer_moves() {
+    for (moves_for, seconds) in [(0, 2), (1, 9), (20, 24), (100, 44)] {
+        let (mut repairer, mut view) = start(1, 21_249);
         view.slot_length = keelway_types::SlotLength::SHORTEST.with_seats(16).unwrap();
-        let gives_up = (0..20).find(|&second| {
-            repairer.step(&view, &Unlisted, Duration::from_secs(second), &mut Vec::new());
+        let gives_up = (0..100).find(|&second| {
+            let now = Duration::from_secs(second);
+            if second % 5 == 1 && second <= moves_for {
+                repairer.on_poll_moving(PublicKey([1; 32]), now);
+            }
+            repairer.step(&view, &Unlisted, now, &mut Vec::new());
             repairer.counters().silent_partners > 0
         });
         assert_eq!(gives_up, Some(seconds));

@@ -3,7 +3,7 @@
 //! One child proves nothing, since any leader can name a false parent. A missing block stops the
 //! validator once most of the newest blocks descend from it. Each seat has its own line of blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
 use keelway_fragment::Root;
@@ -24,6 +24,8 @@ const MOST_RIVALS: usize = 64;
 pub struct Descent {
     /// The newest logged blocks, by slot.
     blocks: BTreeMap<u64, Logged>,
+    /// The slot at which each one's descent ends, and its own.
+    by_end: BTreeSet<(u64, u64)>,
     /// The lowest slot of each seat that was ever among them.
     lowest_slots: BTreeMap<Seat, u64>,
     pub seats: Seats,
@@ -82,15 +84,30 @@ impl Descent {
             Some(logged) if parent.names(logged.block) => logged.end,
             _ => Some(parent),
         });
-        let descendants = self
-            .blocks
-            .range_mut(slot..)
-            .filter(|(_, it)| it.end.is_some_and(|end| end.names(block)));
-        descendants.for_each(|(_, it)| it.end = end);
-        self.blocks.insert(slot, Logged { block, end });
-        if self.blocks.len() as u64 > most_blocks(self.seats.at(slot)) {
-            self.blocks.pop_first();
+        let descendants =
+            self.ending_in(slot).filter(|it| it.end.is_some_and(|end| end.names(block)));
+        let descendants = Vec::from_iter(descendants.map(|it| it.block));
+        for block in descendants.into_iter().chain([block]) {
+            self.remove(block.usual.slot);
+            self.by_end.extend(end.map(|end| (end.usual.slot, block.usual.slot)));
+            self.blocks.insert(block.usual.slot, Logged { block, end });
         }
+        if self.blocks.len() as u64 > most_blocks(self.seats.at(slot))
+            && let Some(&lowest) = self.blocks.keys().next()
+        {
+            self.remove(lowest);
+        }
+    }
+
+    fn remove(&mut self, slot: u64) {
+        if let Some(end) = self.blocks.remove(&slot).and_then(|it| it.end) {
+            self.by_end.remove(&(end.usual.slot, slot));
+        }
+    }
+
+    /// The blocks whose descent ends in this slot, lowest first.
+    fn ending_in(&self, slot: u64) -> impl Iterator<Item = &Logged> {
+        self.by_end.range((slot, 0)..=(slot, u64::MAX)).map(|(_, own)| &self.blocks[own])
     }
 
     /// For each seat, the ancestor at which most of its newest blocks' known descent ends. Slots past `last` were signed early.
@@ -128,8 +145,8 @@ impl Descent {
 
     /// The slot of the lowest block whose descent ends at `end`, which is its child.
     pub fn child_of(&self, end: Block) -> Option<u64> {
-        let mut later = self.blocks.range(end.slot..);
-        later.find(|(_, it)| it.end.is_some_and(|it| it.usual == end)).map(|(&slot, _)| slot)
+        let child = self.ending_in(end.slot).find(|it| it.end.is_some_and(|it| it.usual == end));
+        child.map(|it| it.block.usual.slot)
     }
 
     /// Whether the slot is older than every block that its seat may go on from.

@@ -9,8 +9,8 @@ use std::ops::RangeInclusive;
 /// the end, and send it only where [`Connection::version`](super::Connection::version) allows.
 /// Raising the start cuts off the releases that speak nothing newer: 0.7.0 speaks only 3.
 /// Version 4 adds [`Answer::Unknown`](crate::Answer::Unknown) and [`Answer::Partial`](crate::Answer::Partial).
-/// Version 5 adds [`Answer::List`](crate::Answer::List).
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 3..=5;
+/// Version 5 adds [`Answer::List`](crate::Answer::List), and version 6 [`PackedPoll`](crate::PackedPoll).
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 3..=6;
 /// Version 3 adds the callee's [view of the chain](super::ChainView).
 const GREETING_VERSIONS: RangeInclusive<u16> = 2..=3;
 const GREETING_SUFFIX: &str = "/postscript/greeting";

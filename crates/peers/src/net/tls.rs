@@ -403,6 +403,9 @@ fn in_plain_words(error: io::Error) -> io::Error {
     }
 }
 
+/// A longer message takes the slowest link that must work, of 64 kbit/s, over a second.
+pub const LONG_MESSAGE_BYTES: usize = 8 << 10;
+
 /// The writing half of a connection.
 pub struct Sender<M>(WriteHalf<Stream>, PhantomData<M>);
 
@@ -418,6 +421,16 @@ impl<M: Message> Sender<M> {
     /// Sends an encoded message. No buffer of its size stays behind, as one would in a codec.
     pub async fn send_frame(&mut self, frame: Bytes) -> io::Result<()> {
         self.write(framed(frame)).await
+    }
+
+    /// The same, but a long message's size goes ahead by itself. TLS passes on only whole records of up to 16 kB,
+    /// so on a slow link the receiver would otherwise see nothing for seconds.
+    pub async fn send_frame_after_size(&mut self, frame: Bytes) -> io::Result<()> {
+        let mut rest = framed(frame);
+        if rest.remaining() > LENGTH_BYTES + LONG_MESSAGE_BYTES {
+            self.write((&mut rest).take(LENGTH_BYTES)).await?;
+        }
+        self.write(rest).await
     }
 }
 

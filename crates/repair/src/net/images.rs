@@ -6,6 +6,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use keelway_fragment::WholeSet;
@@ -63,6 +64,7 @@ impl<H: Host> Service<H> {
         &self,
         peer: PublicKey,
         calls: Vec<ImagesCall>,
+        patience: Duration,
     ) -> io::Result<(Vec<CheckedReply>, Room, Vec<ImagesCall>)> {
         let request = match &calls[..] {
             [call] => call.request(),
@@ -72,7 +74,8 @@ impl<H: Host> Service<H> {
         };
         let indices = calls.iter().map(|it| it.indices.len()).sum::<usize>();
         let most_bytes = image_bytes(indices + 2 * OVERSHOOT);
-        let query = Query { request, patience: FIRST_PATIENCE, most_bytes, excess: None };
+        let patience = patience.max(FIRST_PATIENCE);
+        let query = Query { request, patience, most_bytes, excess: None };
         let (answer, room) = self.links.call(peer, query).await?;
         let chain = self.parts.host.chain();
         let check = move || {

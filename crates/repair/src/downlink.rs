@@ -43,7 +43,6 @@ pub(super) struct Downlink {
     /// How far above the best the next try goes. `None` during the start.
     step: Option<f64>,
     asked: LeakyBucket,
-    /// When a request last went out, or an answer came.
     moved_at: Duration,
 }
 
@@ -54,6 +53,11 @@ impl Downlink {
 
     pub fn note_answer(&mut self, now: Duration) {
         self.moved_at = now;
+    }
+
+    /// When a request last went out, or an answer came.
+    pub fn moved_at(&self) -> Duration {
+        self.moved_at
     }
 
     /// When the link counts as idle unless an answer comes first. `None` until its rate is known.

@@ -15,7 +15,7 @@ use keelway_peers::{Holding, MAX_SURVEY_RANGES, Request};
 
 /// While old slots are being delivered, partners are surveyed this often. They may be filling too.
 const FILLING_PERIOD: Duration = Duration::from_secs(1);
-/// The next page is asked for when fewer offers than this are left for each seat.
+/// The next page is asked for when no more offers than this are left for each seat.
 const OFFERS_AHEAD: usize = 64;
 
 /// How far one partner has told what it holds.
@@ -129,7 +129,7 @@ impl Repairer {
             let outside = [&partner.offers, &partner.late_offers]
                 .into_iter()
                 .flat_map(|it| it.range(..view.polled.start).chain(it.range(view.polled.end..)));
-            let outside = outside.take(offers_ahead).count();
+            let outside = outside.take(offers_ahead + 1).count();
             let survey = &mut partner.survey;
             if !lists || survey.open_id.is_some() {
                 continue;
@@ -157,7 +157,7 @@ impl Repairer {
             } else if survey.is_finished() {
                 continue;
             }
-            if outside >= offers_ahead && survey.listed_below > 0 {
+            if outside > offers_ahead && survey.listed_below > 0 {
                 // The outage may not fit in the log, and only the newest blocks can move the tip.
                 if !is_tip_stale || survey.listed_below > window_from {
                     continue;

@@ -175,7 +175,7 @@ fn a_packed_poll_is_short_and_finds_every_difference() {
     let frame = packed_poll(&asker);
     assert!(frame.len() < 5000, "{}", frame.len());
     let poll = Call::decode(&frame).unwrap().request;
-    assert_eq!(offered(answer(&poll, &asker)), []);
+    assert!(offered(answer(&poll, &asker)).is_empty());
 
     let peer = Blocks(|slot| match slot {
         5 => None,

@@ -10,4 +10,4 @@ Found by a model running [102 machines](../a-machine-for-each-member.md). No rel
 
 **Fix.** Such a poll gets longer, which is [bug 10307](10307-a-silent-partner-keeps-its-place.md). Proofs go to four partners, and their acknowledgements are dropped, except a starter's. A step is followed by twice its time for reading. The journal has each one's gain, and [bug 10306](10306-a-site-catches-up-slowly.md) is what remains.
 
-**Test.** `a_poll_of_a_window_of_many_seats_gets_longer_for_its_answer` for the first part. The others were seen only on the machines.
+**Test.** `a_poll_of_a_window_of_many_seats_gets_longer_while_its_answer_moves` for the first part. The others were seen only on the machines.

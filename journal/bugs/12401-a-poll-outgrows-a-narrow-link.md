@@ -1,6 +1,6 @@
 # 12401: with many seats, a poll outgrows a narrow link
 
-Status: open
+Status: fixed
 
 Found by a model testing starting nodes.
 
@@ -10,6 +10,9 @@ Found by a model testing starting nodes.
 
 **Cause,** by reading. Each first poll has 4 bytes for each slot of the window, and goes to all partners at once. Its time limit does not depend on whether its bytes are moving (`repair/src/partner.rs`).
 
-**A fix to try.** Count moving bytes as progress, and send empty stretches as runs.
+**Fix.** A long poll is packed: empty slots take no room, and runs of whole blocks share a fingerprint. A long poll or answer may take as long as it moves, up to 40 s, and a partner does not list a backlog twice.
+[The journal](../listing-a-backlog-once.md) has the figures, and the narrow downlinks that are still too slow.
 
-**Test.** `poll_outgrows_narrow_link.py`.
+**Cost.** The peer protocol has a version 6. A run that differs is answered whole, which is up to 63 slots too many.
+
+**Tests.** `poll_outgrows_narrow_link.py`, `a_packed_poll_is_short_and_finds_every_difference` and `a_poll_of_a_window_of_many_seats_gets_longer_while_its_answer_moves`.

@@ -1,6 +1,6 @@
 # 12402: surveys starve transfers, so a node with one source stays a window behind
 
-Status: open
+Status: fixed
 
 Found by a model testing nodes at their limits.
 
@@ -10,6 +10,8 @@ Found by a model testing nodes at their limits.
 
 **Cause,** by reading. A survey lists all lacking slots of the window, which polls have offered already, and begins again each second while old slots come (`repair/src/survey.rs`). Its pages use up the node's rate at the peer, and transfers get only what is left (`repair/src/serve.rs`).
 
-**A fix to try.** Survey no slot that the partner has offered, and give transfers a least share of the peer's rate. A build whose survey ended at `view.polled.start` took 7 s in place of 55.
+**Fix.** A survey leaves out the blocks that its partner has offered. While a peer runs transfers, its other requests leave them a quarter of its rate. With seats, a page has up to 256 slots, and the node lists further ahead.
 
-**Test.** `survey_starves_transfers.py`.
+**Cost.** A peer that runs transfers may make a quarter fewer polls, surveys and live repairs.
+
+**Tests.** `survey_starves_transfers.py`, `a_survey_lists_no_block_that_a_poll_has_offered` and `transfers_keep_a_quarter_of_a_peers_rate_whatever_else_it_asks`.

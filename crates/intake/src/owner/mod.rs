@@ -189,11 +189,15 @@ impl Owner {
         (self.reports.limit, self.measured_at) = (memory.reserved_bytes, Some(now));
     }
 
-    /// The monotonic time by which [`Owner::note_memory`] is wanted. It may be past.
+    /// The monotonic time from which [`Owner::note_memory`] is wanted. It may be past.
     pub fn measure_due(&self) -> Option<Duration> {
-        let is_in_use = self.used_bytes().max(self.measured_bytes) > self.reports.limit / 4;
         let has_changed = self.used_bytes().abs_diff(self.measured_use) > MEASURE_STEP_BYTES;
-        self.measured_at.filter(|_| is_in_use || has_changed).map(|at| at + MEASURE_EVERY)
+        self.measured_at.filter(|_| self.is_in_use() || has_changed).map(|at| at + MEASURE_EVERY)
+    }
+
+    /// Whether the sets take so much that an idle worker wakes to measure the memory.
+    fn is_in_use(&self) -> bool {
+        self.used_bytes().max(self.measured_bytes) > self.reports.limit / 4
     }
 
     /// The tip's length and seats say who pays for each slot, and how much memory each payer is guaranteed.
@@ -392,10 +396,8 @@ impl Owner {
         let searches = self.searches.next(|slot| self.has_room(slot)).map(|(due, _)| due);
         let at_once = self.sets.forgotten.first().map(|_| Duration::ZERO);
         let recovery = self.next_recovery(0, Duration::ZERO).map(|(due, _)| due);
-        [quiet, searches, recovery, at_once, self.aside_due(), self.measure_due()]
-            .into_iter()
-            .flatten()
-            .min()
+        let measure = self.measure_due().filter(|_| self.is_in_use());
+        [quiet, searches, recovery, at_once, self.aside_due(), measure].into_iter().flatten().min()
     }
 
     /// See [`Shared::prepare_to_stop`](crate::Shared::prepare_to_stop).

@@ -252,8 +252,11 @@ impl NodeHandle {
         }
         relay.pass_on(&mut relayed);
         core.ledger_thread.unpark();
-        // The memory may be due to be measured.
-        core.wake_for_deadline();
+        // These sets take memory without a worker's step.
+        if core.shared.owner().measure_due().is_some() {
+            core.room.measure();
+            core.room.trim_heap_if_short();
+        }
     }
 }
 

@@ -126,12 +126,31 @@ fn the_default_owners_never_outgrow_the_memory_limit() {
     assert!(MemoryPlan::new(&with(None, least - 1)).is_err());
     assert!(MemoryPlan::new(&with(Some(2), least)).is_err());
 
-    // The sets pay for a second worker, unless the node has peers.
-    let set_bytes = |owners| MemoryPlan::new(&with(owners, least)).unwrap().sets.set_bytes;
+    // The rows and the sets pay for further workers, unless the node has peers.
+    let bytes = |owners| {
+        let MemoryPlan { sets, .. } = MemoryPlan::new(&with(owners, least)).unwrap();
+        sets.set_bytes + sets.rows * keelway_types::ROW_BYTES
+    };
     let cores = std::thread::available_parallelism().unwrap().get();
-    assert_eq!(with(None, least).owner_count(), cores.min(2));
-    assert!(cores == 1 || set_bytes(None) + (2 << 20) <= set_bytes(Some(1)));
+    let owners = with(None, least).owner_count();
+    assert_eq!(owners, (cores * 3 / 2).min(6));
+    assert!(bytes(None) + (owners - 1) * (2 << 20) <= bytes(Some(1)));
     assert_eq!(Settings { peers: Some("peers".into()), ..with(None, 253) }.owner_count(), 1);
+}
+
+#[test]
+fn a_lone_nodes_workers_and_ring_are_paid_for_first() {
+    let plan = |config: &str| {
+        let settings = load(format!("{REQUIRED}{config}"), &[]).unwrap();
+        (settings.owner_count(), MemoryPlan::new(&settings).unwrap())
+    };
+    let (owners, small) = plan("slot-ms = 200\nmemory-limit = \"256MiB\"");
+    assert_eq!(owners, plan("memory-limit = \"500MiB\"").0);
+    assert!(small.port_bytes >= 6 << 20 && small.sets.set_bytes - small.port_bytes >= 18 << 20);
+    for config in ["", "owners = 1", "slot-ms = 200", "rpc = \"http://127.0.0.1:1\""] {
+        let (_, plan) = plan(config);
+        assert_eq!((plan.port_bytes, plan.api_bytes), (92 << 20, 104 << 20), "{config}");
+    }
 }
 
 #[test]

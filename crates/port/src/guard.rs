@@ -189,6 +189,7 @@ impl Port {
     /// Takes what a worker's checks have found.
     pub fn note_verdicts(&self, verdicts: &mut Verdicts, now: Duration) {
         let [open, ticketed] = &self.guard.meters;
+        verdicts.opened.drain(..).for_each(|(slot, unix)| self.note_opened(slot, unix, now));
         if let accepted @ 1.. = std::mem::take(&mut verdicts.accepted_without_ticket) {
             open.accepted.fetch_add(accepted, Relaxed);
         }
@@ -220,6 +221,7 @@ impl Port {
     fn review(&self, state: &mut State, counters: Counters, now: Duration) {
         let (guard, book) = (&self.guard, self.keyring.book());
         let counts = self.take_counts(state, counters);
+        self.review_slots(counters, state.dropped[Queue::Open as usize], now);
         let verdict = state.watch.review(counts, now);
         guard
             .is_open_queue_behind

@@ -7,8 +7,8 @@
 //! to the queue's ring. The sockets then get only what finds that full. A [`Reader`] takes packets from both, and each
 //! stays in its [`Cell`] until it is [released](Port::release).
 //!
-//! Where the kernel allows large buffers, a node with several workers has four sockets in each queue, and
-//! steers packets by their signatures. The limit on buffers is for each socket, so elsewhere more sockets ride out a longer stall
+//! Where the kernel allows large buffers, a node with several workers has four sockets in each queue. Without a ring, it
+//! steers packets to them by their signatures. The limit on buffers is for each socket, so elsewhere more sockets ride out a longer stall
 //! without root. The kernel then picks one at random for each datagram, so no sender can aim at a small one.
 //!
 //! # Order of calls
@@ -109,7 +109,7 @@ pub struct Port {
     read_up_to: Vec<AtomicU64>,
     /// For each queue.
     socket_states: [reader::SocketState; 2],
-    /// For each queue: what its sockets had dropped when they were last asked, and what found no cell.
+    /// For each queue: what its sockets had dropped when they were last asked, and what readers have dropped.
     drops: [Mutex<u64>; 2],
     lost: [AtomicU64; 2],
     /// What readers have filtered.
@@ -154,7 +154,9 @@ impl Port {
         for (at, socket) in sockets.iter().enumerate() {
             filter::attach(&cells, Queue::BOTH[at / count], socket)?;
         }
-        Ok(Self {
+        // Steering learns of an aimed flood only from what is read from sockets, which a ring hides until it is full.
+        let steering = (is_steered && cells.rings.is_none()).then(Default::default);
+        let port = Self {
             rules: Arc::new(rules),
             no_filter,
             cells,
@@ -166,7 +168,7 @@ impl Port {
             last_traffic_ns: 0.into(),
             guard: Guard::new(program, keyring.clone(), !ticketed.is_empty()),
             read_up_to: sockets.iter().map(|_| AtomicU64::new(0)).collect(),
-            steering: is_steered.then(Default::default),
+            steering,
             sockets,
             sockets_per_queue: count,
             address,
@@ -176,7 +178,9 @@ impl Port {
             groups: Vec::new(),
             drops: Default::default(),
             load_shedder: shedding::LoadShedder::new(!layout.gets_tickets),
-        })
+        };
+        port.update_program();
+        Ok(port)
     }
 
     /// What the kernel would let a queue of so many groups hold unread.

@@ -3,7 +3,8 @@
 //! That first picks a [`Queue`](super::Queue), by the prefix of the datagram's ticket. Classic BPF has no
 //! tables, so the prefixes are compiled into a search tree. It then picks one of that queue's sockets.
 
-use keelway_fragment::offset;
+use keelway_fragment::{DATA_BYTES, offset};
+use keelway_ring::{DATAGRAM_BYTES, MESSAGE_START};
 use keelway_tickets::TICKET_BYTES;
 use keelway_types::SlotSet;
 use libc::{
@@ -58,13 +59,28 @@ impl Program {
     }
 }
 
-/// A socket filter that drops the fragments of these slots, and all that is shorter than their header.
+/// A socket filter that drops the fragments of these slots, or with `None` all but messages.
 ///
-/// Classic BPF has 32-bit words, so slots that are 2^32 apart are alike. It judges a GRO batch by its first datagram.
-pub fn slot_filter(refused: &SlotSet) -> Vec<sock_filter> {
+/// It can't take a GRO batch apart, whose datagrams may be of several slots, so it drops those only with `None`.
+/// Classic BPF has 32-bit words, so slots that are 2^32 apart are alike.
+pub fn slot_filter(refused: Option<&SlotSet>) -> Vec<sock_filter> {
     /// A socket filter sees the UDP header, and then the payload.
-    const SLOT: u32 = 8 + offset::SLOT as u32;
+    const START: u32 = 8;
+    const SLOT: u32 = START + offset::SLOT as u32;
+    const KEEP: u32 = u32::MAX;
     let mut code = Code::default();
+    code.add(BPF_LD | BPF_W | BPF_LEN, 0);
+    code.branch(BPF_JGE, START + DATA_BYTES as u32, 1);
+    code.add(BPF_RET, KEEP);
+    if refused.is_some() {
+        code.return_if(BPF_JGT, START + DATAGRAM_BYTES as u32, KEEP);
+    }
+    code.add(BPF_LD | BPF_W | BPF_ABS, START);
+    code.return_if(BPF_JEQ, u32::from_be_bytes(MESSAGE_START), KEEP);
+    let Some(refused) = refused else {
+        code.add(BPF_RET, 0);
+        return code.steps;
+    };
     // The slot is little-endian, and loads of several bytes are not.
     code.add(BPF_LD | BPF_B | BPF_ABS, SLOT + 3);
     for byte in (SLOT..SLOT + 3).rev() {
@@ -76,14 +92,13 @@ pub fn slot_filter(refused: &SlotSet) -> Vec<sock_filter> {
     code.add(BPF_MISC | BPF_TAX, 0);
     for (first, last) in refused.runs().map(|it| it.into_inner()) {
         // A long run must not wrap round to the slots that follow it.
-        let span =
-            (last - first).min(if last == u64::MAX { u32::MAX } else { u32::MAX / 2 }.into());
+        let span = (last - first).min((u32::MAX / 2).into());
         code.add(BPF_MISC | BPF_TXA, 0);
         code.add(BPF_ALU | BPF_SUB, (last - span) as u32);
         code.branch(BPF_JGT, span as u32, 1);
         code.add(BPF_RET, 0);
     }
-    code.add(BPF_RET, u32::MAX);
+    code.add(BPF_RET, KEEP);
     code.steps
 }
 
@@ -102,6 +117,12 @@ impl Code {
     /// Skips so many steps if the accumulator passes the `test` against `k`.
     fn branch(&mut self, test: u32, k: u32, skipped: usize) {
         self.steps.push(sock_filter { code: (BPF_JMP | test) as u16, jt: skipped as u8, jf: 0, k });
+    }
+
+    /// Ends with this `result` if the accumulator passes the `test` against `k`.
+    fn return_if(&mut self, test: u32, k: u32, result: u32) {
+        self.steps.push(sock_filter { code: (BPF_JMP | test) as u16, jt: 0, jf: 1, k });
+        self.add(BPF_RET, result);
     }
 
     /// Adds a jump for [`Self::land`]. Unlike a branch, it can pass over 255 steps.

@@ -15,6 +15,8 @@ use crate::{Port, Queue};
 /// Beside a ring, the sockets are read at least this often. The program counts an overflow just
 /// before the socket has the datagram, so a read can come between the two.
 const SOCKET_CHECK_GAP: Duration = Duration::from_millis(2);
+/// While the ring is preferred, the sockets still get this part of each read. Their packets would otherwise wait for as long as a flood lasts.
+const SOCKETS_ONE_IN: usize = 4;
 
 /// What is known of one queue's sockets.
 #[derive(Default)]
@@ -32,7 +34,7 @@ pub(crate) struct SocketState {
 /// One thread's buffers for reading a [`Port`]. It holds no packets between calls.
 #[derive(Default)]
 pub struct Reader {
-    /// Set it in a flood. The ring is then read before older packets in the sockets. It would otherwise
+    /// Set it under pressure. The ring then gets most of each read, before older packets in the sockets. It would otherwise
     /// stay full, and all further packets would come by the sockets, which cost too much to catch up.
     pub prefers_ring: bool,
     receiver: Receiver,
@@ -59,9 +61,9 @@ impl Read<'_> {
         self.most.saturating_sub(self.count)
     }
 
-    fn take_from(&mut self, rings: &Rings) {
+    fn take_from(&mut self, rings: &Rings, most: usize) {
         let before = self.cells.len();
-        rings.read(self.queue, self.cells, self.room());
+        rings.read(self.queue, self.cells, most);
         self.count += self.cells.len() - before;
         if let Some(first) = self.cells.get(before) {
             self.note_time(self.port.cells.envelope(first).received_unix);
@@ -92,7 +94,7 @@ impl Reader {
         now: Duration,
     ) -> io::Result<bool> {
         if !port.may_read(queue, now) {
-            port.note_emptied(queue, now);
+            port.note_emptied(queue);
             return Ok(false);
         }
         let before = cells.len();
@@ -110,7 +112,7 @@ impl Reader {
             port.take_tickets(queue, &mut cells[before..], now);
         }
         if !holds_more {
-            port.note_emptied(queue, now);
+            port.note_emptied(queue);
         }
         Ok(holds_more)
     }
@@ -135,11 +137,10 @@ impl Reader {
         if sockets_hold_more || now_ns >= state.check_due_ns.load(Relaxed) {
             // The older packets go first, or a backlog would tear sets apart.
             let oldest = Duration::from_nanos(state.oldest_ns.load(Relaxed));
-            if self.prefers_ring
-                || read.port.guard.is_flooded()
-                || rings.oldest_unread(queue).is_some_and(|came| came <= oldest)
-            {
-                read.take_from(rings);
+            if rings.oldest_unread(queue).is_some_and(|came| came <= oldest) {
+                read.take_from(rings, read.room());
+            } else if self.prefers_ring {
+                read.take_from(rings, read.room() - read.room().div_ceil(SOCKETS_ONE_IN));
             }
             if read.room() > 0 {
                 state.overflows.store(overflows, Relaxed);
@@ -147,7 +148,7 @@ impl Reader {
                 sockets_hold_more = self.read_sockets(read)?;
             }
         }
-        read.take_from(rings);
+        read.take_from(rings, read.room());
         Ok(sockets_hold_more || read.room() == 0)
     }
 
@@ -217,11 +218,14 @@ impl Reader {
     /// Makes one call, and returns whether the socket may hold more.
     fn read_socket(&mut self, read: &mut Read, socket: usize) -> io::Result<bool> {
         let (port, is_ticketed) = (read.port, read.queue == Queue::Ticketed);
-        let mut has_traffic = false;
+        let (mut has_traffic, mut skipped) = (false, 0);
         let keeps = |datagram: &[u8]| {
             read.count += 1;
             has_traffic |= datagram.len() >= LEAST_TRAFFIC_BYTES;
-            is_ticketed || port.rules.keeps(datagram, &mut self.filtered)
+            // A classic filter lets GRO batches through.
+            let is_skipped = port.rules.is_skipped(datagram);
+            skipped += u64::from(is_skipped);
+            !is_skipped && (is_ticketed || port.rules.keeps(datagram, &mut self.filtered))
         };
         let received =
             self.receiver.receive(&port.sockets[socket], &port.cells, read.cells, keeps)?;
@@ -233,8 +237,8 @@ impl Reader {
             }
             port.socket_states[read.queue as usize].oldest_ns.store(time, Relaxed);
         }
-        if received.lost > 0 {
-            port.lost[read.queue as usize].fetch_add(received.lost, Relaxed);
+        if let lost @ 1.. = received.lost + skipped {
+            port.lost[read.queue as usize].fetch_add(lost, Relaxed);
         }
         Ok(received.messages == MESSAGES_PER_CALL)
     }

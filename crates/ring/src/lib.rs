@@ -21,4 +21,6 @@ mod rules;
 pub use self::cells::{CELL_BYTES, Cell, Cells, DATAGRAM_BYTES, Envelope};
 pub use self::finished::{FinishedSets, Forgettings};
 pub use self::rings::{Queue, Rings, Size};
-pub use self::rules::{Filtered, LEAST_TRAFFIC_BYTES, MOST_REFUSED_RUNS, Rules, Verdict};
+pub use self::rules::{
+    Filtered, LEAST_TRAFFIC_BYTES, MESSAGE_START, MOST_REFUSED_RUNS, Rules, Verdict,
+};

@@ -86,10 +86,6 @@ impl Array {
         self.mapping.chunks_exact(self.entry_words)
     }
 
-    pub fn bytes(&self) -> usize {
-        size_of_val(&*self.mapping)
-    }
-
     pub fn map(&self) -> BorrowedFd<'_> {
         self.map.as_ref().expect("a program is built only for shared arrays").as_fd()
     }

@@ -45,6 +45,8 @@ pub(crate) const LAST_TRAFFIC: usize = 4;
 pub(crate) const REFUSED: usize = 5;
 const COUNT_WORDS: usize = 16;
 
+/// It is 10 ms of the peak flood.
+const MOST_HELD: usize = 16_384;
 /// Seals are read this far ahead, so that the waits for memory overlap.
 const PREFETCHED_CELLS: u64 = 12;
 /// A smaller change of the wall clock is only the time between two readings.
@@ -77,13 +79,23 @@ pub struct Size {
 
 impl Size {
     const SETS_PER_CELL: usize = 4;
+    /// Those of 20 s at peak load.
+    const MOST_SETS: usize = 1 << 17;
 
     /// The largest that takes at most so many bytes. `None` if such rings are too small for this machine.
     pub fn within(bytes: usize, queues: usize) -> Option<Self> {
-        let cell_bytes = CELL_BYTES + Self::SETS_PER_CELL * FinishedSets::PLACE_BYTES;
-        let cells = 1 << (bytes / cell_bytes / queues).checked_ilog2()?;
-        let sets = 1 << (Self::SETS_PER_CELL * cells).ilog2();
-        (cells >= 4 * cpus().max(512)).then_some(Self { queues, cells, sets })
+        let sizes = (4 * cpus().max(512)).next_power_of_two().ilog2()..u32::BITS;
+        let size = |cells: usize| Self {
+            queues,
+            cells,
+            sets: (Self::SETS_PER_CELL * cells).min(Self::MOST_SETS),
+        };
+        sizes.map(|bits| size(1 << bits)).take_while(|it| it.bytes() <= bytes).last()
+    }
+
+    /// The memory that the rings and the table of finished sets take.
+    pub fn bytes(self) -> usize {
+        self.queues * self.cells * CELL_BYTES + self.sets * FinishedSets::PLACE_BYTES
     }
 }
 
@@ -160,9 +172,9 @@ impl Rings {
         bpf::attach(&program, link)
     }
 
-    /// The memory that the rings and the table of finished sets take.
+    /// See [`Size::bytes`].
     pub fn bytes(&self) -> usize {
-        self.cells.bytes() + self.size.sets * FinishedSets::PLACE_BYTES
+        self.size.bytes()
     }
 
     /// A ring counts as full with so many. Each CPU may take one more cell, having just found room.
@@ -224,15 +236,20 @@ impl Rings {
         }
     }
 
-    /// Half of each ring is for packets that the node holds, and the rest for unread ones.
+    /// Up to half of each ring is for packets that the node holds.
     pub(crate) fn most_held(&self) -> usize {
-        self.size.cells / 2
+        (self.size.cells / 2).min(MOST_HELD)
+    }
+
+    /// The rest, which is for unread packets.
+    pub fn least_room(&self) -> usize {
+        self.capacity() - self.most_held()
     }
 
     #[inline]
     pub(crate) fn is_needed(&self, ring: usize, number: u32) -> bool {
         let read = self.positions.entry(ring)[READ].load(Relaxed) as u32;
-        read.wrapping_sub(number) as usize > self.size.cells / 2
+        read.wrapping_sub(number) as usize > self.most_held()
     }
 
     #[inline]

@@ -1,7 +1,6 @@
 //! A worker's part in the [unverified queue](super::unverified_queue): sorting packets by header, and settling those that leave it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelway_fragment::{Fragment, PublicKey, Root, prefetch_header};
@@ -47,11 +46,6 @@ impl Worker {
         for (at, packet) in prefetching(packets).enumerate() {
             match self.admit(packet.bytes) {
                 Ok(fragment) if load != Load::Normal && packet.origin.is_stranger() => {
-                    if self.shared.given_up.contains(fragment.slot(), packet.received_unix) {
-                        self.counters[Outcome::TurnedAway] += 1;
-                        self.shared.given_up.packets.fetch_add(1, Relaxed);
-                        continue;
-                    }
                     let id = self.shared.opened.id_of(fragment);
                     self.shared.opened.prefetch(id);
                     self.shared.groups.prefetch(id);

@@ -274,26 +274,6 @@ fn slow_data_alone_is_opened_after_five_of_its_own_gaps() {
     }
 }
 
-/// A forger names slot 11 at the moment when the port opens, and the leader of slot 9 is sending.
-#[test]
-fn only_a_slot_that_was_under_way_when_the_port_reopened_is_given_up() {
-    let ([spoiled, next], mut rig) = ([9, 11].map(|slot| block(slot, &[EVEN; 2])), Rig::new());
-    rig.now.unix = Duration::from_secs(1);
-    rig.pipeline.shared.note_reopening(rig.now.unix);
-    rig.feed(&altered(&next[0], 1), Load::Busy);
-    rig.feed(spoiled[0].parity(), Load::Busy);
-    rig.now.unix += Duration::from_millis(100);
-    rig.feed(&[spoiled[1].parity(), &everything(&next)].concat(), Load::Busy);
-    wait(&mut rig, RIPE);
-    rig.assert_delivered(&next);
-    assert_eq!((rig.story(9).as_str(), rig.pipeline.counters()[Outcome::TurnedAway]), ("r", 32));
-    assert_eq!(rig.pipeline.shared.counters_of_others()[Outcome::TurnedAway], 0);
-
-    rig.now.unix += Duration::from_secs(1);
-    rig.feed(spoiled[1].parity(), Load::Busy);
-    rig.assert_delivered(&spoiled);
-}
-
 /// The node was paused for 0.6 s at 50,000 forgeries a second, and reads the newest batch first.
 #[test]
 fn a_backlog_of_full_load_is_checked_whole_in_any_order() {

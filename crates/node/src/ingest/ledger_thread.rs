@@ -240,7 +240,7 @@ impl LedgerThread {
         core.room.note_cache_loan(self.ledger.cache_loan_bytes());
         if let Some(window) = ticked {
             if let WindowState::Known(window) = window {
-                core.port.note_settled(&self.settled.at_tick(window.first, window.least_tip));
+                core.port.note_tick(&window, &self.settled.at_tick(window.first, window.least_tip));
             }
             self.unlinked.offer(self.ledger.take_unlinked());
             core.room.note_rows(self.ledger.sequencer().rows_in_use());

@@ -242,7 +242,6 @@ impl WorkerThread {
         let (core, now) = (&*self.core, self.core.now());
         (self.worker.window, self.worker.has_duty) =
             (core.window(), !self.relay.routes().is_empty());
-        core.port.reopening().inspect(|&unix| core.shared.note_reopening(unix));
         let queues = (batch.runs.each_ref())
             .map(|(queue, run)| (*queue, run.as_ref().map_or_else(Vec::new, |it| it.packets())));
         let (mut load, mut laggard) = (Load::Busy, None);
@@ -348,7 +347,7 @@ impl WorkerThread {
         self.relay.pass_on(&mut self.worker.relayed);
         core.wakeups.call_for_checks(unverified, now);
         core.port.note_verdicts(&mut self.worker.verdicts, now);
-        core.port.tend(now, || core.shared.counters_of_others());
+        core.port.tend(now, || core.shared.counters());
         (self.owner_due, self.unverified) = (deadline, unverified);
         deadline.is_some_and(|due| due <= now)
     }

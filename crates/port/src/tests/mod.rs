@@ -92,7 +92,7 @@ impl Rig {
     }
 
     /// All but the last must have one length.
-    fn send_batch(&self, datagrams: &[Vec<u8>]) {
+    pub fn send_batch(&self, datagrams: &[Vec<u8>]) {
         setsockopt(&self.sender, sockopt::UdpGsoSegment, &(datagrams[0].len() as i32)).unwrap();
         self.send(&datagrams.concat());
         setsockopt(&self.sender, sockopt::UdpGsoSegment, &0).unwrap();
@@ -124,7 +124,7 @@ impl Rig {
     }
 
     /// Reads both queues until the packets so far are enough.
-    fn read_until(&mut self, is_enough: impl Fn(&Port, &[Got]) -> bool) -> Vec<Got> {
+    pub fn read_until(&mut self, is_enough: impl Fn(&Port, &[Got]) -> bool) -> Vec<Got> {
         let (mut got, began) = (Vec::new(), Instant::now());
         while !is_enough(&self.port, &got) {
             assert!(began.elapsed() < PATIENCE, "only {} packets came", got.len());

@@ -24,7 +24,7 @@ pub struct Epochs {
     chain_version: u16,
     /// By source and then by slot, so that a later one wins. Those of one source don't overlap.
     epochs: Vec<Epoch>,
-    /// Those of dropped upstreams, by their files' numbers.
+    /// Those of dropped upstreams, and those that upstreams took back, by their files' numbers.
     revoked: BTreeMap<u32, Epoch>,
     /// By [`Parameter`]: the changes that the node had lost, and has taken from its peers.
     learned: [Steps; 2],
@@ -134,17 +134,22 @@ impl Epochs {
     }
 
     /// Takes the leaders that upstreams gave for these `slots` out of force, in the epochs' folder.
-    /// They stay among [`Self::leaders_of_log`].
-    pub fn revoke(mut self, slots: &[RangeInclusive<u64>], disk: &dyn Disk) -> io::Result<()> {
+    /// They stay among [`Self::leaders_of_log`]. It returns what is then in force.
+    pub fn revoke(mut self, slots: &[RangeInclusive<u64>], disk: &dyn Disk) -> io::Result<Self> {
         let is_hit = |epoch: &mut Epoch| {
             let (first, last) = (epoch.slots.start(), epoch.slots.end());
             epoch.source == Source::Upstream
                 && slots.iter().any(|it| it.start() <= last && first <= it.end())
         };
         let hit = Vec::from_iter(self.epochs.extract_if(.., is_hit));
-        let last = self.revoked.keys().next_back().map_or(0, |&it| u64::from(it));
-        for (epoch, number) in hit.iter().zip(last + 1..) {
-            disk.rename(&epoch.file_name(), &format!("{number}{REVOKED}"))?;
+        for epoch in &hit {
+            let number = self.revoked.keys().next_back().map_or(1, |last| last.saturating_add(1));
+            match disk.rename(&epoch.file_name(), &format!("{number}{REVOKED}")) {
+                // A call that failed later may have renamed it.
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => self.revoked.insert(number, epoch.clone()),
+            };
+            self.faults.remove(&epoch.file_name());
         }
         for epoch in hit {
             let is_kept = |slot: &u64| !slots.iter().any(|it| it.contains(slot));
@@ -161,7 +166,7 @@ impl Epochs {
                 }
             }
         }
-        disk.sync_folder()
+        disk.sync_folder().map(|()| self)
     }
 
     /// The epoch of `source` that begins at `first_slot`.

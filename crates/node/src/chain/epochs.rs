@@ -1,6 +1,7 @@
 //! Epochs from the host or an RPC.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -145,6 +146,26 @@ impl NodeHandle {
         .await
     }
 
+    /// Takes the leaders that upstreams gave for these `slots` out of force, also for the next start.
+    pub(crate) async fn revoke_upstreams_leaders(
+        &self,
+        slots: Vec<RangeInclusive<u64>>,
+    ) -> Result<(), Refusal> {
+        self.in_turn(move |node| {
+            let (mut folder, epochs) = (node.lock_epoch_folder()?, node.core.epochs());
+            let revoke = |disk: &RealDisk| Epochs::clone(&epochs).revoke(&slots, disk);
+            let after = node.in_epoch_folder(&mut folder, revoke).map_err(|error| {
+                Refusal::NotStored(format!(
+                    "the leaders that it took back can't be revoked: {error}"
+                ))
+            })?;
+            node.put_in_force(after);
+            tracing::warn!(?slots, "an upstream has taken leaders back");
+            Ok(())
+        })
+        .await
+    }
+
     /// Puts changes from peers in force at once, and stores them in the background.
     pub(crate) fn take_learned(&self, changes: [Steps; 2]) {
         let [slot_ms, proposers] = &changes;
@@ -214,7 +235,7 @@ impl NodeHandle {
         folder: &mut Option<RealDisk>,
         source: Source,
         first_slot: u64,
-        mut addition: Addition,
+        addition: Addition,
     ) -> Result<(), Refusal> {
         let core = &self.core;
         let set_timing = core.layers.lock().set_timing.clone();
@@ -233,15 +254,20 @@ impl NodeHandle {
                 Refusal::NotStored(format!("the epoch is neither stored nor in force: {why}"))
             })?;
 
-        let mut layers = core.layers.lock();
-        if addition.after.learned() != layers.epochs.learned() {
-            addition.after.set_learned(layers.epochs.learned().clone());
-        }
-        layers.epochs = Arc::new(addition.after);
-        core.apply_leaders(&mut layers);
-        self.apply_timing(layers);
+        self.put_in_force(addition.after);
         tracing::info!(first_slot, from_host = source == Source::Host, "stored an epoch");
         Ok(())
+    }
+
+    /// The caller holds the epochs' folder, so only the changes from peers can be newer than in `epochs`.
+    fn put_in_force(&self, mut epochs: Epochs) {
+        let mut layers = self.core.layers.lock();
+        if epochs.learned() != layers.epochs.learned() {
+            epochs.set_learned(layers.epochs.learned().clone());
+        }
+        layers.epochs = Arc::new(epochs);
+        self.core.apply_leaders(&mut layers);
+        self.apply_timing(layers);
     }
 
     /// After a failure the folder is opened anew, since it may have been deleted.

@@ -1,5 +1,6 @@
 //! What the node tells its observers, and what it takes from a trusted upstream.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use keelway_api::proto::SetEpochRequest;
@@ -106,6 +107,10 @@ impl Host for NodeHandle {
         let Some(epoch) = keelway_pool::run(Queue::Upkeep, merge).await else { return Ok(()) };
         let added = self.add_epoch_async(Source::Upstream, epoch).await;
         added.map(drop).map_err(|refusal| refusal.to_string())
+    }
+
+    async fn revoke_leaders(&self, slots: Vec<RangeInclusive<u64>>) -> Result<(), String> {
+        self.revoke_upstreams_leaders(slots).await.map_err(|refusal| refusal.to_string())
     }
 }
 

@@ -1084,10 +1084,11 @@ impl Rig {
     /// Whether `observer` has stored that `leader` has `slot`.
     pub fn goes_by(&self, observer: usize, slot: u64, leader: usize) -> bool {
         let epoch = self.nodes[&observer].epoch_at(slot).ok().flatten();
-        epoch.is_some_and(|it| {
-            let index = it.leaders[(slot - it.first_slot) as usize];
-            it.validators[index as usize].identity[..] == key(leader).public().0
-        })
+        let named = |it: SetEpochRequest| {
+            let index = *it.leaders.get((slot - it.first_slot) as usize)?;
+            Some(it.validators[index as usize].identity.clone())
+        };
+        epoch.and_then(named).is_some_and(|it| it[..] == key(leader).public().0)
     }
 }
 
@@ -1110,6 +1111,40 @@ async fn an_upstream_may_mend_its_own_leaders_and_never_those_of_an_earlier_one(
     rig.observe(3, &[1, 2]);
     until("the second adds to them", || rig.goes_by(3, 2 * TIP + 50, 8)).await;
     assert!(rig.goes_by(3, 2 * TIP + 49, 9));
+}
+
+/// Bug 13503.
+#[tokio::test]
+async fn an_upstream_that_replaces_its_leaders_takes_back_the_rest_and_a_wiped_one_does_not() {
+    let mut rig = Rig::new(1);
+    let (later, last) = (2 * TIP + 50, 2 * TIP + 99);
+    let give = |rig: &Rig, node: usize, first_slot, leader| {
+        let epoch = SetEpochRequest::new(first_slot, [key(leader).public().0; 50], []);
+        rig.nodes[&node].set_epoch(epoch).unwrap();
+    };
+    rig.start_naming(1, 7);
+    give(&rig, 1, later, 7);
+    rig.observe(3, &[1, 2]);
+    until("it takes both epochs", || rig.goes_by(3, last, 7)).await;
+
+    rig.restart_naming(1, 7);
+    give(&rig, 1, 3 * TIP, 7);
+    until("it has heard the wiped one", || rig.goes_by(3, 3 * TIP, 7)).await;
+    assert!(rig.goes_by(3, last, 7));
+
+    rig.restart_naming(1, 8);
+    until("the first corrects them", || rig.goes_by(3, 2 * TIP, 8)).await;
+    assert!(!rig.goes_by(3, later, 7) && !rig.goes_by(3, 3 * TIP, 7));
+
+    // The second upstream is told later, and by then its new leaders are no news.
+    rig.start_naming(2, 7);
+    give(&rig, 2, later, 7);
+    until("the second gives the old ones", || rig.goes_by(3, last, 7)).await;
+    rig.restart_naming(2, 8);
+    until("the second takes them back", || !rig.goes_by(3, last, 7)).await;
+    [1, 2, 3].into_iter().for_each(|node| rig.stop(node));
+    rig.observe(3, &[1, 2]);
+    assert!(rig.goes_by(3, later - 1, 8) && !rig.goes_by(3, later, 7));
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ mod server;
 mod tickets;
 mod trust;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -67,6 +68,11 @@ pub trait Host: Clone + Send + Sync + 'static {
     fn upstreams_leaders(&self) -> Schedule;
     /// Stores a piece of the schedule in place of those. After an error it is offered again.
     fn take_leaders(&self, leaders: Schedule) -> impl Future<Output = Result<(), String>> + Send;
+    /// Durably takes the leaders that upstreams gave for these slots out of force.
+    fn revoke_leaders(
+        &self,
+        slots: Vec<RangeInclusive<u64>>,
+    ) -> impl Future<Output = Result<(), String>> + Send;
 }
 
 /// One node's part as an observer, an upstream, or both.

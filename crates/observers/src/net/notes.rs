@@ -115,6 +115,12 @@ impl Notes {
         Some(())
     }
 
+    /// The slots whose stored leaders this upstream has named.
+    pub fn named_by(&self, key: PublicKey) -> RangeInclusiveSet<u64> {
+        let given = self.givers.iter().filter(|it| *it.1 == key).map(|it| it.0.clone());
+        given.chain(self.backed.get(&key).cloned().unwrap_or_default()).collect()
+    }
+
     pub fn set_giver(&mut self, slots: RangeInclusive<u64>, giver: PublicKey) {
         self.givers.insert(slots, giver);
         while self.givers.len() > MOST_STRETCHES

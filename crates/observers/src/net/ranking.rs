@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use super::Host;
 use super::notes::{NOBODY, Notes};
 use crate::Upstream;
-use crate::leaders::Piece;
+use crate::leaders::{MOST_PIECES, Piece};
 
 /// How long the later upstreams' leaders wait for those of an earlier one that is slow.
 const HEAD_START: Duration = Duration::from_secs(10);
@@ -147,13 +147,30 @@ impl Ranking {
     }
 
     /// Notes which of an upstream's `pieces` the node has, and returns the others.
-    pub async fn confirm(&self, rank: usize, pieces: Vec<Piece>, host: &impl Host) -> Vec<Piece> {
+    pub async fn confirm(
+        &self,
+        rank: usize,
+        pieces: Vec<Piece>,
+        host: &impl Host,
+    ) -> Result<Vec<Piece>, String> {
         let mut notes = self.notes.lock().await;
-        let own = host.schedule();
-        let is_own = move |piece: &Piece| Piece::of(&own, piece.slots()).as_ref() == Some(piece);
-        let sort = move || pieces.into_iter().partition::<Vec<_>, _>(is_own);
-        let (agreed, lacking) = keelway_pool::run(Queue::Upkeep, sort).await;
+        let (node, unnamed) = (host.clone(), unnamed_beside(&pieces));
+        let sort = move || {
+            let (own, stored) = (node.schedule(), node.upstreams_leaders());
+            let is_own = |piece: &Piece| Piece::of(&own, piece.slots()).as_ref() == Some(piece);
+            let (agreed, lacking): (Vec<_>, Vec<_>) = pieces.into_iter().partition(is_own);
+            let differs = |it: &Piece| Piece::of(&stored, it.slots()).is_some_and(|own| own != *it);
+            (agreed, lacking.iter().any(differs), lacking)
+        };
+        let (agreed, corrects, lacking) = keelway_pool::run(Queue::Upkeep, sort).await;
         let agreed = RangeInclusiveSet::from_iter(agreed.iter().map(Piece::slots));
+        let named_before = self.named[rank].key.map(|key| notes.named_by(key)).unwrap_or_default();
+        // An upstream that only lacks leaders may have lost its disk. One that names others than before has
+        // replaced its schedule, such as a rotation by a file, so the rest of the old one must not outlast it.
+        let comes_round = agreed.iter().any(|it| named_before.gaps(it).next().is_some());
+        if corrects || comes_round {
+            self.withdraw(rank, &named_before & &unnamed, &mut notes, host).await?;
+        }
         let open = agreed.iter().flat_map(|it| self.open_to(rank, it, &notes, []));
         let open = RangeInclusiveSet::from_iter(open);
         let change = |notes: &mut Notes| {
@@ -161,7 +178,31 @@ impl Ranking {
             self.back(rank, agreed, notes);
         };
         Self::store(&mut notes, host, change).await;
-        lacking
+        Ok(lacking)
+    }
+
+    /// Takes back an upstream's word for these `slots`. Their leaders go, unless a better upstream gave them.
+    /// A lesser one that still names them gives them again.
+    async fn withdraw(
+        &self,
+        rank: usize,
+        slots: RangeInclusiveSet<u64>,
+        notes: &mut Arc<Notes>,
+        host: &impl Host,
+    ) -> Result<(), String> {
+        let revoked = slots.iter().flat_map(|it| self.open_to(rank, it, notes, []));
+        let revoked = RangeInclusiveSet::from_iter(revoked);
+        if !revoked.is_empty() {
+            host.revoke_leaders(revoked.iter().cloned().collect()).await?;
+            self.disownings.fetch_add(1, Relaxed);
+        }
+        let change = |notes: &mut Notes| {
+            notes.unback(&slots, |key| Some(*key) == self.named[rank].key);
+            notes.unback(&revoked, |_| true);
+            revoked.into_iter().for_each(|it| notes.givers.remove(it));
+        };
+        Self::store(notes, host, change).await;
+        Ok(())
     }
 
     /// Stores a piece of an upstream's schedule, but for the slots whose leaders a better one gave.
@@ -270,6 +311,15 @@ impl Ranking {
             host.store_notes(notes.to_string()).await;
         }
     }
+}
+
+/// The slots for which an upstream that lists these `pieces` has no leader. Those before the first don't count,
+/// since old epochs are deleted, and nor do those after a list that is full.
+fn unnamed_beside(pieces: &[Piece]) -> RangeInclusiveSet<u64> {
+    let named = RangeInclusiveSet::from_iter(pieces.iter().map(Piece::slots));
+    let Some((first, last)) = named.first().zip(named.last()) else { return named };
+    let end = if pieces.len() < MOST_PIECES { u64::MAX - 1 } else { *last.end() };
+    named.gaps(&(*first.start()..=end)).collect()
 }
 
 /// The runs of these rising slots.

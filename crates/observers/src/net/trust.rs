@@ -101,9 +101,10 @@ impl<'a> Trust<'a> {
         let Told::Pieces(pieces) = call.ask(&Ask::Pieces).await? else {
             return Err(wrong_answer());
         };
-        self.to_fetch = self.ranking.confirm(self.rank, pieces, host).await;
-        self.to_fetch.sort_by_key(|piece| !piece.distance_to(tip.unwrap_or(u64::MAX)));
         (self.trouble, self.lists_at) = (None, Instant::now() + RETRY.longest);
+        let lacking = self.ranking.confirm(self.rank, pieces, host).await;
+        self.to_fetch = lacking.map_err(|why| self.note_trouble(why)).unwrap_or_default();
+        self.to_fetch.sort_by_key(|piece| !piece.distance_to(tip.unwrap_or(u64::MAX)));
         Ok(())
     }
 
@@ -116,13 +117,17 @@ impl<'a> Trust<'a> {
             Some(leaders) => self.ranking.take_leaders(self.rank, slots, leaders, host).await,
             None => Err("it did not give the leaders that it had offered".into()),
         };
-        if let Err(why) = stored
-            && self.trouble.is_none()
-        {
-            self.trouble = Some(format!("for the schedule from slot {first_slot} on, {why}"));
+        if let Err(why) = stored {
+            self.note_trouble(format!("for the schedule from slot {first_slot} on, {why}"));
+        }
+        Ok(())
+    }
+
+    fn note_trouble(&mut self, trouble: String) {
+        if self.trouble.is_none() {
+            self.trouble = Some(trouble);
             self.lists_at = Instant::now() + self.retry;
             self.retry = RETRY.after(self.retry);
         }
-        Ok(())
     }
 }

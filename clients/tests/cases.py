@@ -1,5 +1,6 @@
 """The cases that every client must pass."""
 
+import json
 import os
 import shutil
 import socket
@@ -173,6 +174,24 @@ def gives_parents_first(rig: Rig) -> None:
 @case
 def gives_parents_first_with_no_memory_for_children(rig: Rig) -> None:
     parents_first(rig, 1)
+
+
+@case
+def links_blocks_across_a_long_halt(rig: Rig) -> None:
+    resumed = 200_000
+    slots = [*range(20), *range(resumed, resumed + 20)]
+    entries = [{"slot": slot, "leader": rig.identity} for slot in slots]
+    rig.write("schedule.json", json.dumps({"leaderScheduleEntries": entries}).encode())
+    node = rig.node("node").start()
+    last = node.lead(1, None, b"last")
+    node.client.set_tip(resumed)
+    first = node.lead(resumed, last, b"first")
+    second = node.lead(resumed + 1, first, b"second")
+    chain = [(last, b"last"), (first, b"first"), (second, b"second")]
+    for from_slot in 1, 2:
+        follower = rig.drive("blocks", [node], from_=from_slot)
+        for block, data in chain[from_slot - 1 :]:
+            expect_whole(follower, block, data)
 
 
 @case

@@ -103,6 +103,8 @@ class Blocks:
             return self._add(event.range)
         if event.HasField("block"):
             self._finish(event.block)
+        elif event.HasField("far_parent"):
+            self._relink(event.far_parent)
         elif event.HasField("abandoned") and event.abandoned.slot in self._begun:
             self._drop_bytes(self._begun.pop(event.abandoned.slot))
         self._on_event(event)
@@ -112,14 +114,23 @@ class Blocks:
         version.id, version.alpenglow_id = block.id, block.alpenglow.id
         version.parent_slot, version.parent_id = block.parent_slot, block.parent_id
         version.named_parent_id = block.alpenglow.parent_id or block.parent_id
-        is_first = version.named_parent_id == NO_PARENT or block.parent_slot >= block.slot
-        given = self._given.get(block.parent_slot, [])
+        self._place(version)
+
+    def _relink(self, parent: messages.FarParent) -> None:
+        for version in self._waiting.pop(parent.slot, []):
+            if version.named_parent_id == parent.id:
+                version.parent_slot = parent.true_slot
+            self._place(version)
+
+    def _place(self, version: Version) -> None:
+        is_first = version.named_parent_id == NO_PARENT or version.parent_slot >= version.slot
+        given = self._given.get(version.parent_slot, [])
         if parent := next((it for it in given if version.is_child_of(*it)), None):
             version.parent_id = parent[0]
-        if parent or is_first or block.parent_slot < self._lowest_slot:
+        if parent or is_first or version.parent_slot < self._lowest_slot:
             self._ready.append(version)
         else:
-            self._waiting.setdefault(block.parent_slot, []).append(version)
+            self._waiting.setdefault(version.parent_slot, []).append(version)
 
     def _add(self, part: messages.Range) -> None:
         version = self._begun.get(part.slot) or Version(part.slot)

@@ -3,7 +3,7 @@
 import { extractAt, popSlots, pushAt } from "./by-slot.js";
 import type { Client } from "./client.js";
 import { Follower } from "./follower.js";
-import type { Block, FollowEvent, Range } from "./gen/keelway_pb.js";
+import type { Block, FarParent, FollowEvent, Range } from "./gen/keelway_pb.js";
 import { copy } from "./inventory.js";
 
 export interface WholeBlock {
@@ -109,6 +109,7 @@ export class Blocks implements AsyncIterable<WholeBlock> {
       if (isPassed) continue;
       if (kind.case === "range") this.#add(kind.value);
       else if (kind.case === "block") this.#finish(kind.value);
+      else if (kind.case === "farParent") this.#relink(kind.value);
       else if (kind.case === "abandoned") this.#discard(kind.value.slot);
       if (kind.case !== "range") this.#onEvent?.(event);
       if (this.#ready.length > 0) yield* this.#giveReady();
@@ -141,7 +142,19 @@ export class Blocks implements AsyncIterable<WholeBlock> {
     const block = { slot, id: copy(id), parentSlot, parentId: copy(parentId) };
     const ids = { id: block.id, alpenglowId: alpenglow && copy(alpenglow.id) };
     const namedParentId = alpenglow ? copy(alpenglow.parentId) : block.parentId;
-    const finished = { block, ids, namedParentId, version };
+    this.#place({ block, ids, namedParentId, version });
+  }
+
+  #relink({ slot, id, trueSlot }: FarParent): void {
+    for (const child of extractAt(this.#waiting, slot, (it) => it.namedParentId.equals(id))) {
+      child.block.parentSlot = trueSlot;
+      this.#place(child);
+    }
+  }
+
+  #place(finished: Finished): void {
+    const { block, namedParentId } = finished;
+    const { slot, parentSlot } = block;
     const isFirst = namedParentId.every((byte) => byte === 0) || parentSlot >= slot;
     const parent = this.#given.get(parentSlot)?.find((it) => isChildOf(finished, it));
     if (parent) block.parentId = parent.id;

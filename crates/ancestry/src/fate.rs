@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Seat, Seats};
+use crate::{Seat, Seats, may_be_earlier};
 
 /// Four leaders' turns, so that a majority takes three of them.
 const NEWEST_BLOCKS: usize = 16;
@@ -29,7 +29,9 @@ pub struct Fates {
 impl Fates {
     /// `parents` maps the slot of each known block to its parent's slot.
     pub fn new(parents: &BTreeMap<u64, u64>, seats: Seats) -> Self {
-        let parent = |slot: &u64| parents.get(slot).copied().filter(|parent| parent < slot);
+        let parent = |&slot: &u64| {
+            parents.get(&slot).copied().filter(|&it| it < slot && !may_be_earlier(slot, it))
+        };
         let mut lines = BTreeMap::<_, Vec<_>>::new();
         for &slot in parents.keys().rev() {
             let own = lines.entry(seats.of(slot)).or_default();

@@ -42,6 +42,15 @@ pub use versions::{Block, IdPrefix, NO_ID, Wanted};
 /// can sign that many. If a fork hides an ancestor under them, the missing block itself is still named.
 pub const ANCHOR_SLOTS: u64 = 32;
 
+/// The greatest distance that a block can state for its parent.
+pub const FURTHEST_PARENT_SLOTS: u64 = u16::MAX as u64;
+
+/// Whether the parent of the block in `slot` may be in an earlier slot than the one that it names. The
+/// greatest distance stands for any greater one too, as after a long halt. The parent's id then says which.
+pub fn may_be_earlier(slot: u64, parent_slot: u64) -> bool {
+    slot.checked_sub(parent_slot) == Some(FURTHEST_PARENT_SLOTS)
+}
+
 /// Why a slot is owed, and since when.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Debt {
@@ -144,6 +153,11 @@ impl Ancestry {
         // hidden.
         if let Some(parent) = parent.filter(|parent| parent.slot < block.slot) {
             self.owe(parent);
+            // The true parent is likeliest in the block's own seat, which may have stopped before the others.
+            if may_be_earlier(block.slot, parent.slot) && !self.has(parent) {
+                let own = self.seats.of(block.slot).slots_in(0..parent.slot + 1).next_back();
+                own.into_iter().for_each(|slot| self.owe(Block::in_slot(slot)));
+            }
         }
         let is_named = self.debt(block.slot).is_some_and(|debt| debt.wanted.is_met_by(block));
         if is_named {

@@ -60,6 +60,14 @@ pub trait Backend: Send + Sync + 'static {
         async move { self.fetch_block(slot, id, Turn::default()).await.ok() }
     }
 
+    /// The block with this id in an earlier slot, for a parent that is named from 65,535 slots above. It logs nothing.
+    fn find_earlier(
+        &self,
+        _: proto::BlockName,
+    ) -> impl Future<Output = Option<WaitingBlock>> + Send {
+        async { None }
+    }
+
     /// Starts on the blocks of these slots. Not called while the node is catching up.
     fn history(
         &self,

@@ -17,7 +17,7 @@ pub struct WholeBlock {
     pub slot: u64,
     /// The `root` of its last range.
     pub id: [u8; 32],
-    /// Its parent's slot.
+    /// Its parent's slot. If that is over 65,535 back and below the lowest slot, this may be a later one.
     pub parent_slot: u64,
     /// Its parent's id, which is all zeros for a chain's first block.
     pub parent_id: [u8; 32],
@@ -167,6 +167,15 @@ impl ParentsFirst {
                 let block = without_bytes(&block)?;
                 let ids = Ids { id: block.id, alpenglow_id };
                 self.add(Finished { block, ids, named_parent_id, bytes });
+            }
+            FollowKind::FarParent(parent) => {
+                let waiting = self.waiting.remove(&parent.slot).unwrap_or_default();
+                for mut child in waiting {
+                    if *parent.id == child.named_parent_id {
+                        child.block.parent_slot = parent.true_slot;
+                    }
+                    self.add(child);
+                }
             }
             _ => {}
         }

@@ -34,8 +34,10 @@ pub async fn validate(
     let lead = async {
         loop {
             let turn = leader.next_turn().await?;
+            // A seat that was idle for long goes on from the chain's newest block.
+            let recent = turn.slot.saturating_sub(u16::MAX.into())..turn.slot;
             let parent =
-                newest(turn.slot).get().filter(|parent| parent.0 < turn.slot).or(turn.newest);
+                newest(turn.slot).get().filter(|it| recent.contains(&it.0)).or(turn.newest);
             match leader.produce(turn.slot, parent, format!("by {}", leader.public())).await {
                 Err(error @ ProduceError::Note { .. }) => return Err(error.into()),
                 Err(error) => eprintln!("slot {} is lost: {error}", turn.slot),

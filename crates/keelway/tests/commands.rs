@@ -5,6 +5,7 @@ mod support;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
+use std::time::Duration;
 
 use keelway_client::Client;
 use keelway_node::Settings;
@@ -129,8 +130,38 @@ fn chain_new_lists_the_upload_and_gives_members_on_one_machine_their_own_ports()
 
 /// Bug 12007.
 #[tokio::test]
-async fn after_a_long_halt_no_second_chain_begins_and_the_fix_that_status_gives_works() {
+async fn a_chain_goes_on_after_halts_of_hours_and_of_months() {
+    let (_top, member) = lone_member(6, "");
+    let mut chain = Vec::new();
+    for hours in [0, 8, 2_000] {
+        let_hours_pass(&member, hours);
+        let _node = start(&member, "run").await;
+        let led = said(&member, &format!("{SUBMIT} --next")).trim().to_owned();
+        chain.push(led.split_once(':').unwrap().0.parse::<u64>().unwrap());
+        let along = said(&member, &format!("history 0 {} --chain {led} --json", u32::MAX));
+        let slot_of = |line| serde_json::from_str::<serde_json::Value>(line).unwrap();
+        let blocks = along.lines().map(slot_of).filter(|it| it["event"] == "block");
+        assert!(blocks.map(|it| it["slot"].as_u64().unwrap()).eq(chain.iter().rev().copied()));
+        assert!(!String::from_utf8(run(&member, "status").stdout).unwrap().contains("halted"));
+        for first in 0..chain.len() {
+            let from_slot = first.checked_sub(1).map_or(0, |root| chain[root] + 1);
+            let mut blocks = Client::for_data_dir(member.join("data")).blocks(from_slot);
+            for nth in first..chain.len() {
+                let next = tokio::time::timeout(Duration::from_secs(60), blocks.next()).await;
+                let block = next.unwrap().unwrap();
+                assert!(
+                    block.slot == chain[nth] && (nth == 0 || block.parent_slot == chain[nth - 1])
+                );
+            }
+        }
+    }
+}
+
+/// Bug 12007.
+#[tokio::test]
+async fn under_solanas_rules_a_long_halt_begins_no_second_chain_and_an_earlier_tip_ends_it() {
     let (_top, member) = lone_member(5, "");
+    set_in_config(&member, "rules", "\"solana\"");
     let node = start(&member, "run").await;
     let first = said(&member, &format!("{SUBMIT} --next"));
     drop(node);

@@ -168,6 +168,10 @@ impl Backend for ApiBackend {
         crate::blocks::follow::read_ancestor(&self.0, block).await
     }
 
+    async fn find_earlier(&self, block: proto::BlockName) -> Option<WaitingBlock> {
+        crate::blocks::history::find_earlier(&self.0, block).await
+    }
+
     fn history(
         &self,
         request: proto::HistoryRequest,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_proto::BlockName;
-use keelway_types::Seats;
+use keelway_types::{FURTHEST_PARENT_SLOTS, Seats};
 use tokio::time::Instant;
 
 /// For how long a block that few partners name is awaited.
@@ -50,7 +50,7 @@ pub(crate) enum Doubt {
     )]
     LacksLeader(u64),
     #[error(
-        "the chain's newest block is in slot {0}, and no block can name a parent that is over 65,535 slots back"
+        "the chain's newest block is in slot {0}, and under Solana's rules no parent can be over 65,535 slots back"
     )]
     TooFar(u64),
     #[error("the chain has begun in the later slot {0}, so this block would begin a second one")]
@@ -67,6 +67,8 @@ pub(crate) struct Evidence {
     /// The slot to be led.
     pub slot: u64,
     pub seats: Seats,
+    /// The chain's rules let a block name a parent that is further back than it can state.
+    pub spans_halts: bool,
     /// Repair brings the blocks from this slot on. Older ones are fetched by id.
     pub first: u64,
     /// The log's newest block of the slot's seat that can be a parent, or else its newest of all below the slot.
@@ -85,13 +87,24 @@ pub(crate) struct Evidence {
 impl Evidence {
     pub fn at(now: Instant) -> Self {
         let (slot, seats, first, logged, later, lists, fetched, sought_old_at) = Default::default();
-        Self { slot, seats, first, logged, later, lists, fetched, sought_old_at, now }
+        Self {
+            slot,
+            seats,
+            spans_halts: false,
+            first,
+            logged,
+            later,
+            lists,
+            fetched,
+            sought_old_at,
+            now,
+        }
     }
 
     /// Each partner's best block, if that would be a better parent than the log has and repair may not bring it.
     pub fn old_blocks(&self) -> Vec<BlockName> {
         let best = self.named().filter_map(|(_, blocks)| self.best_above(blocks, self.logged));
-        best.filter(|&(slot, _)| slot < self.first && self.is_in_reach(slot)).collect()
+        best.filter(|&(slot, _)| slot < self.first && self.can_name(slot)).collect()
     }
 
     pub fn parent(&self) -> Result<Option<BlockName>, Doubt> {
@@ -108,7 +121,7 @@ impl Evidence {
             lacked.iter().filter(|(_, block)| is_by_most || self.waits_for(block, parent));
         let round = self.seats.round_of(self.slot);
         match (awaited.map(|(_, (slot, _))| *slot).max(), parent) {
-            (Some(slot), _) | (None, Some((slot, _))) if !self.is_in_reach(slot) => {
+            (Some(slot), _) | (None, Some((slot, _))) if !self.can_name(slot) => {
                 Err(Doubt::TooFar(slot))
             }
             (Some(slot), _) if self.is_unscheduled(slot) => Err(Doubt::LacksLeader(slot)),
@@ -134,7 +147,11 @@ impl Evidence {
     }
 
     fn is_in_reach(&self, parent: u64) -> bool {
-        self.slot - parent <= u16::MAX.into()
+        self.slot - parent <= FURTHEST_PARENT_SLOTS
+    }
+
+    fn can_name(&self, parent: u64) -> bool {
+        self.spans_halts || self.is_in_reach(parent)
     }
 
     fn merit(&self, parent: u64) -> (bool, u64) {

@@ -269,6 +269,7 @@ impl FollowKind {
             Self::Abandoned(it) => Some(it.slot),
             Self::Conflict(it) => Some(it.slot),
             Self::Missing(it) => Some(it.slot),
+            Self::FarParent(it) => Some(it.slot),
             Self::Drop(it) => Some(it.slot),
             Self::Overload(_) | Self::Restart(_) => None,
         }

@@ -113,6 +113,7 @@ impl ConflictKind {
                     && high.key.index == 0
                     && high.parent_slot() == Some(low.key.slot)
                     && high.chained_root != low.root
+                    && !crate::may_be_earlier(high.key.slot, low.key.slot)
             }
             _ if !two_sets_of_a_slot => false,
             Self::Overlap => high.key.index < low.end(),
@@ -125,5 +126,32 @@ impl ConflictKind {
             Self::PastEnd => low.ends_block && high.key.index >= low.end(),
             Self::Parent => low.parent_offset.zip(high.parent_offset).is_some_and(|(a, b)| a != b),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelway_fragment::SetKey;
+
+    use super::*;
+
+    /// Bug 12007.
+    #[test]
+    fn the_greatest_parent_offset_is_no_proof_since_it_may_stand_for_an_earlier_slot() {
+        let block = |slot, parent_offset, root: u8| Claim {
+            key: SetKey { slot, index: 0 },
+            root,
+            chained_root: 0,
+            signature: (),
+            least_k: 1,
+            coding: None,
+            parent_offset: Some(parent_offset),
+            ends_block: true,
+        };
+        let is_shown = |offset: u16| {
+            let (parent, child) = (block(9, 1, 1), block(9 + u64::from(offset), offset, 2));
+            ConflictKind::ParentRoot.is_shown_by(&parent, &child)
+        };
+        assert_eq!([65_534, 65_535].map(is_shown), [true, false]);
     }
 }

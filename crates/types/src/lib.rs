@@ -32,7 +32,9 @@ pub use bucket::LeakyBucket;
 pub use claim::{Claim, SignatureTag};
 pub use conflict::ConflictKind;
 pub use fair::{FairQueue, Pace};
-pub use keelway_ancestry::{ANCHOR_SLOTS, Block, Fate, Fates, Seat, Seats, SlotSet};
+pub use keelway_ancestry::{
+    ANCHOR_SLOTS, Block, FURTHEST_PARENT_SLOTS, Fate, Fates, Seat, Seats, SlotSet, may_be_earlier,
+};
 pub use keelway_log::Rules;
 pub use limits::{
     MAX_LOG_BYTES_PER_SLOT, MAX_RELAYED_PER_SLOT, MAX_SETS_PER_SLOT, MOST_REMNANTS_PER_SLOT,

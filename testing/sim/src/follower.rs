@@ -346,6 +346,7 @@ impl Follower {
                 ensure!(self.missing.insert(name), "`missing` came twice in one call");
                 at.tally.note("follower told of a missing ancestor");
             }
+            FollowKind::FarParent(_) => anyhow::bail!("no parent is that far back"),
             FollowKind::Drop(_) | FollowKind::Overload(_) | FollowKind::Restart(_) => {}
         }
         Ok(())

@@ -65,12 +65,18 @@ impl<B: Backend> Keelway for Service<B> {
         let (caller, backend) = (caller(&request), self.backend.clone());
         let memory = request.extensions().get::<Arc<Quota>>().expect("admission adds it").clone();
         let steers = caller.steers();
-        let find = move |block| {
+        let find = move |block, may_be_earlier| {
             let backend = backend.clone();
-            match steers {
-                true => async move { backend.find_ancestor(block).await }.boxed(),
-                false => async move { backend.read_ancestor(block).await }.boxed(),
-            }
+            let search = async move {
+                if may_be_earlier && let Some(earlier) = backend.find_earlier(block).await {
+                    return Some(earlier);
+                }
+                match steers {
+                    true => backend.find_ancestor(block).await,
+                    false => backend.read_ancestor(block).await,
+                }
+            };
+            search.boxed()
         };
         let searches = SearchTasks::new(Box::new(find), memory, caller.client.clone());
         let listed = request.extensions_mut().remove::<ListedBytes>();

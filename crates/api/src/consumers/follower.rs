@@ -29,7 +29,9 @@ type Read = Result<Option<FollowBatch>, Refusal>;
 type Outcome = (BlockName, Option<Ancestor>);
 
 /// Looks once for a follower's ancestor. It gives `None` if it finds none, or if the log will give the block.
-pub type FindAncestor = Box<dyn Fn(BlockName) -> BoxFuture<'static, Option<WaitingBlock>> + Send>;
+/// The flag says that the ancestor may be in an earlier slot.
+pub type FindAncestor =
+    Box<dyn Fn(BlockName, bool) -> BoxFuture<'static, Option<WaitingBlock>> + Send>;
 
 /// One consumer's `Follow` call.
 pub struct Follower {
@@ -97,8 +99,8 @@ impl SearchTasks {
                 continue;
             };
             let came = self.piece_came.clone();
-            let search =
-                (self.find)(block).map(move |it| (block, it.map(|it| ancestor(it, memory, came))));
+            let search = (self.find)(block, following.may_be_earlier(block))
+                .map(move |it| (block, it.map(|it| ancestor(it, memory, came))));
             self.running.insert(block, self.tasks.spawn(search));
         }
     }

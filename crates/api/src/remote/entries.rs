@@ -98,7 +98,7 @@ impl<B: Backend> ShredstreamProxy for Entries<B> {
 
 /// It looks for no ancestor, since old entries are of no use to these clients.
 fn follow(feed: &Feed, has: &Inventory) -> Result<Follower, Refusal> {
-    feed.follow_uncharged(Caller::entries(), has.clone(), Box::new(|_| async { None }.boxed()))
+    feed.follow_uncharged(Caller::entries(), has.clone(), Box::new(|_, _| async { None }.boxed()))
 }
 
 /// One client's place in the stream.

@@ -71,12 +71,12 @@ impl fmt::Display for Finding {
     }
 }
 
-pub const HALT_FIX: &str = "unless another node has a newer block, stop every node and raise genesis-unix-ms by a little less than the length of the halt, or have the host set a tip just after that slot";
+pub const HALT_FIX: &str = "if the node lacks that slot's leader, give it that epoch; under Solana's rules, unless another node has a newer block, have the host set a tip just after that slot";
 
 /// Why no key can lead on a chain whose newest block is of this slot.
 pub fn halt(slot: u64) -> String {
     format!(
-        "the newest block is in slot {slot}, and no block can name a parent that is over 65,535 slots back"
+        "the newest block is in slot {slot}, which is over 65,535 slots back, and the node can't name it as a parent"
     )
 }
 

@@ -13,6 +13,7 @@ use keelway_transfer::{Plan, Report};
 
 use crate::NodeHandle;
 use crate::blocks::fetch;
+use crate::blocks::history::find_earlier;
 use crate::blocks::usual_ids::by_either_id;
 use crate::core::Core;
 
@@ -25,9 +26,15 @@ impl NodeHandle {
     pub fn follow(&self, has: Inventory) -> Result<Follower, Refusal> {
         check_caught_up(self)?;
         let node = self.clone();
+        let find = async |node: NodeHandle, block, may_be_earlier| {
+            if may_be_earlier && let Some(earlier) = find_earlier(&node, block).await {
+                return Some(earlier);
+            }
+            find_ancestor(node, block).await
+        };
         self.core
             .feed
-            .follow(has, Box::new(move |block| find_ancestor(node.clone(), block).boxed()))
+            .follow(has, Box::new(move |block, far| find(node.clone(), block, far).boxed()))
     }
 }
 

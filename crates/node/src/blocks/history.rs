@@ -17,7 +17,7 @@ use keelway_pool::Queue;
 use keelway_sequencer::FarLink;
 use keelway_stream::Cursor;
 use keelway_stream::archive::MOST_SLOTS_PER_LOOK_UP;
-use keelway_transfer::history::{self, BlockName, Fetched, Listing, Sources, Step};
+use keelway_transfer::history::{self, BlockName, FarParent, Fetched, Listing, Sources, Step};
 use keelway_transfer::verdict::{ASK_AGAIN_PAUSE, ASK_AGAIN_TIME};
 use keelway_transfer::{Limit, Miss, Plan, Report};
 use keelway_types::SlotSet;
@@ -112,7 +112,7 @@ impl History {
 
     /// The next block or gap, or `None` at the end. The block is the host's memory, outside the
     /// node's limit. After an error, or if a pending call is dropped, start again from the next slot,
-    /// or along a chain from the last block's parent.
+    /// or along a chain from the last block, with a range below it.
     pub async fn next(&mut self) -> Result<Option<HistoryItem>, Refusal> {
         Ok(match self.next_waiting().await? {
             Some(HistoryItem::Block(block)) => Some(HistoryItem::Block(fetch::load(block).await?)),
@@ -206,6 +206,19 @@ impl Plain {
         let unreachable_peers =
             self.steps.unreachable().saturating_add(self.absent_spares).max(unasked);
         proto::HistoryGap { first_slot, last_slot, id, reason: reason.into(), unreachable_peers }
+    }
+}
+
+/// The block that has this id in an earlier slot, for a parent that is named from the greatest distance.
+pub async fn find_earlier(node: &NodeHandle, named: BlockName) -> Option<WaitingBlock> {
+    let store = LogAndPeers::new(node.clone(), Turn::default());
+    match history::find_far_parent(&store, named).await {
+        Ok(FarParent::Found(block, slot)) if slot < named.0 => {
+            let chain = node.core.history.lock().chain.clone();
+            chain.lock().note_far_parent((slot, named.1));
+            Some(block)
+        }
+        _ => None,
     }
 }
 

@@ -23,6 +23,8 @@ pub struct Layers {
     pub unfiled: Schedule,
     /// From the setting `rotation`. Any other source wins.
     pub rotated: Schedule,
+    /// The same around the last block before a halt, once the tip has left those epochs behind.
+    pub rotated_at_halt: Schedule,
     rotation: Option<Arc<Rotation>>,
     /// Where the other sources end that rotation, as of [`Self::find_rotation_end`].
     rotation_end: Option<u64>,
@@ -56,7 +58,7 @@ impl Layers {
             outranked.fold(stored.clone(), |rest, it| rest.without(it.source, *it.slots.start())),
         );
         epochs.faults().for_each(|fault| tracing::error!(fault, "a stored epoch is left out"));
-        let (filed, unfiled, rotated) = Default::default();
+        let (filed, unfiled, rotated, rotated_at_halt) = Default::default();
         let set_timing = settings.slot_timing();
         let (timing_giver, upstreams_timing) = match settings.takes_timing_from_upstream() {
             true => (TimingGiver::Upstream, set_timing.clone()),
@@ -66,6 +68,7 @@ impl Layers {
             filed,
             unfiled,
             rotated,
+            rotated_at_halt,
             rotation: Rotation::new(&settings.rotation).map(Arc::new),
             rotation_end: None,
             others_begin: None,
@@ -117,7 +120,8 @@ impl Layers {
     }
 
     pub fn schedule(&self) -> Schedule {
-        Rotation::overruled(&self.rotated, self.rotation_end, &self.given())
+        let rotated = self.rotated_at_halt.corrected_by(&self.rotated);
+        Rotation::overruled(&rotated, self.rotation_end, &self.given())
     }
 
     /// What logged sets are held against.

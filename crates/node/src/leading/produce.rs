@@ -41,6 +41,19 @@ impl Core {
         }
     }
 
+    /// Works out the leaders around the last block before a halt, so that it can still be fetched and checked.
+    pub fn cover_halt(&self, slot: u64) {
+        if self.schedule().leader(slot).is_none()
+            && self.layers.lock().rotated_at_halt.leader(slot).is_none()
+            && let Some(rotation) = Rotation::new(&self.settings.rotation)
+            && let Some(leaders) = rotation.around(slot, &Schedule::default())
+        {
+            let mut layers = self.layers.lock();
+            layers.rotated_at_halt = leaders;
+            self.apply_leaders(&mut layers);
+        }
+    }
+
     fn rotation(&self) -> Option<Rotation> {
         Some(Rotation::new(&self.settings.rotation)?.at(self.settings.slot_timing().shortest()))
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelway_api::Latencies;
-use keelway_fragment::Schedule;
+use keelway_fragment::{Root, Schedule};
 use keelway_sequencer::Sequencer;
 use keelway_types::{Block, Event, Now, Record};
 
@@ -37,6 +37,7 @@ struct Outcome {
 #[derive(Clone, Copy)]
 pub struct MissingAncestor {
     pub slot: u64,
+    id: Option<[u8; 16]>,
     /// The slot of the block that names it.
     pub child: Option<u64>,
     /// It is not just the parent of the first block that the node heard.
@@ -104,6 +105,13 @@ impl Chain {
             let parent_slot = Block::parent(parent_slot, &parent_id).id.map(|_| parent_slot);
             self.note_outcome(slot, |it| it.parent_slot = parent_slot);
         }
+    }
+
+    /// A search has found this block for a child that names it by a later slot.
+    pub fn note_far_parent(&mut self, (slot, id): (u64, Root)) {
+        let block = Block::new(slot, &id);
+        self.descent.note_far_parent(block.into());
+        self.missing.retain(|it| it.id != block.id);
     }
 
     /// The parents' slots of the recent blocks up to `tip`.
@@ -175,7 +183,13 @@ impl Chain {
         let missing = self.descent.common_ends(last).filter(is_lacking).map(|end| {
             let loggable = self.descent.first_lacking(end, |slot| sequencer.lacks_block(slot));
             let child = self.descent.child_of(end);
-            MissingAncestor { slot: end.slot, child, is_inside: is_inside(end), loggable }
+            MissingAncestor {
+                slot: end.slot,
+                id: end.id,
+                child,
+                is_inside: is_inside(end),
+                loggable,
+            }
         });
         self.missing = missing.collect();
         self.owed_slots = sequencer.owed_slots().count() as u64;

@@ -8,7 +8,7 @@ use std::iter::successors;
 
 use keelway_fragment::Root;
 use keelway_fragment::alpenglow::Alpenglow;
-use keelway_types::{Block, Seat, Seats};
+use keelway_types::{Block, Seat, Seats, may_be_earlier};
 
 /// About half an hour of one seat's blocks. A late block further back than that is taken to close every hole.
 const MOST_ROUNDS: u64 = 4096;
@@ -26,6 +26,8 @@ pub struct Descent {
     blocks: BTreeMap<u64, Logged>,
     /// The slot at which each one's descent ends, and its own.
     by_end: BTreeSet<(u64, u64)>,
+    /// The same by that ancestor's id, where it may be in an earlier slot.
+    by_far_id: BTreeSet<(Option<[u8; 16]>, u64)>,
     /// The lowest slot of each seat that was ever among them.
     lowest_slots: BTreeMap<Seat, u64>,
     pub seats: Seats,
@@ -36,6 +38,8 @@ pub struct Descent {
 pub struct Named {
     pub usual: Block,
     alpenglow: Option<Block>,
+    /// In a link: the parent may be in an earlier slot.
+    is_far: bool,
 }
 
 impl Named {
@@ -43,10 +47,10 @@ impl Named {
     pub fn link(block: (u64, Root), parent: (u64, Root), ids: Option<Alpenglow>) -> (Self, Self) {
         let alpenglow =
             ids.map(|it| (Block::new(block.0, &it.id), Block::parent(parent.0, &it.parent_id)));
-        let (own, parents) = alpenglow.unzip();
+        let ((own, parents), is_far) = (alpenglow.unzip(), may_be_earlier(block.0, parent.0));
         (
-            Self { usual: Block::new(block.0, &block.1), alpenglow: own },
-            Self { usual: Block::parent(parent.0, &parent.1), alpenglow: parents },
+            Self { usual: Block::new(block.0, &block.1), alpenglow: own, is_far: false },
+            Self { usual: Block::parent(parent.0, &parent.1), alpenglow: parents, is_far },
         )
     }
 
@@ -54,15 +58,21 @@ impl Named {
     fn names(self, block: Self) -> bool {
         let is = |link: Block, block: Block| link == block || link == Block::in_slot(block.slot);
         match (self.alpenglow, block.alpenglow) {
+            _ if self.stands_for(block) => true,
             (Some(link), Some(id)) => is(link, id),
             (link, _) => link.into_iter().chain([self.usual]).any(|link| is(link, block.usual)),
         }
+    }
+
+    /// Whether this link names that block by a later slot.
+    fn stands_for(self, block: Self) -> bool {
+        self.is_far && self.usual.id == block.usual.id && block.usual.slot < self.usual.slot
     }
 }
 
 impl From<Block> for Named {
     fn from(usual: Block) -> Self {
-        Self { usual, alpenglow: None }
+        Self { usual, alpenglow: None, is_far: false }
     }
 }
 
@@ -80,18 +90,9 @@ impl Descent {
         let lowest = self.lowest_slots.entry(self.seats.of(slot)).or_insert(slot);
         *lowest = slot.min(*lowest);
         let parent = Some(parent.into()).filter(|parent| parent.usual.slot < slot);
-        let end = parent.and_then(|parent| match self.blocks.get(&parent.usual.slot) {
-            Some(logged) if parent.names(logged.block) => logged.end,
-            _ => Some(parent),
-        });
-        let descendants =
-            self.ending_in(slot).filter(|it| it.end.is_some_and(|end| end.names(block)));
-        let descendants = Vec::from_iter(descendants.map(|it| it.block));
-        for block in descendants.into_iter().chain([block]) {
-            self.remove(block.usual.slot);
-            self.by_end.extend(end.map(|end| (end.usual.slot, block.usual.slot)));
-            self.blocks.insert(block.usual.slot, Logged { block, end });
-        }
+        let end = parent.and_then(|parent| self.end_from(parent));
+        self.lead_through(block, end);
+        self.insert(block, end);
         if self.blocks.len() as u64 > most_blocks(self.seats.at(slot))
             && let Some(&lowest) = self.blocks.keys().next()
         {
@@ -99,15 +100,45 @@ impl Descent {
         }
     }
 
+    /// Has the links that stand for this block lead to it, whether or not it is logged.
+    pub fn note_far_parent(&mut self, block: Named) {
+        self.lead_through(block, self.end_from(block));
+    }
+
+    /// Moves the descents that end at this block on to `end`.
+    fn lead_through(&mut self, block: Named, end: Option<Named>) {
+        let far = self.by_far_id.range((block.usual.id, 0)..=(block.usual.id, u64::MAX));
+        let candidates = self.ending_in(block.usual.slot).chain(far.map(|it| &self.blocks[&it.1]));
+        let descendants = candidates.filter(|it| it.end.is_some_and(|end| end.names(block)));
+        Vec::from_iter(descendants.map(|it| it.block))
+            .into_iter()
+            .for_each(|it| self.insert(it, end));
+    }
+
+    fn insert(&mut self, block: Named, end: Option<Named>) {
+        let slot = block.usual.slot;
+        self.remove(slot);
+        self.by_end.extend(end.map(|end| (end.usual.slot, slot)));
+        self.by_far_id.extend(end.filter(|end| end.is_far).map(|end| (end.usual.id, slot)));
+        self.blocks.insert(slot, Logged { block, end });
+    }
+
     fn remove(&mut self, slot: u64) {
         if let Some(end) = self.blocks.remove(&slot).and_then(|it| it.end) {
             self.by_end.remove(&(end.usual.slot, slot));
+            self.by_far_id.remove(&(end.usual.id, slot));
         }
     }
 
     /// The blocks whose descent ends in this slot, lowest first.
     fn ending_in(&self, slot: u64) -> impl Iterator<Item = &Logged> {
         self.by_end.range((slot, 0)..=(slot, u64::MAX)).map(|(_, own)| &self.blocks[own])
+    }
+
+    fn end_from(&self, link: Named) -> Option<Named> {
+        let slot = link.usual.slot;
+        let mut candidates = self.blocks.range(if link.is_far { 0 } else { slot }..=slot).rev();
+        candidates.find(|(_, it)| link.names(it.block)).map_or(Some(link), |(_, it)| it.end)
     }
 
     /// For each seat, the ancestor at which most of its newest blocks' known descent ends. Slots past `last` were signed early.
@@ -191,6 +222,26 @@ mod tests {
         assert_eq!(end_after(&mut run(38..50)), Some(37));
         assert_eq!(end_after(&mut run(37..38)), Some(36));
         assert_eq!(end_after(&mut run(36..37)), Some(9));
+    }
+
+    #[test]
+    fn a_link_across_a_halt_leads_to_the_block_with_its_id() {
+        let end_after = |order: [u64; 5], found: Option<u64>| {
+            let mut descent = Descent::default();
+            for slot in order {
+                let id = |slot: u64| [slot as u8; 32];
+                let parent =
+                    if slot == 90_000 { (24_465, id(10)) } else { (slot - 1, id(slot - 1)) };
+                let (block, parent) = Named::link((slot, id(slot)), parent, None);
+                descent.note_block(block, parent);
+            }
+            found.inspect(|&it| descent.note_far_parent(Block::new(it, &[10; 32]).into()));
+            descent.common_ends(u64::MAX).next().map(|it| it.slot)
+        };
+        assert_eq!(end_after([9, 10, 90_000, 90_001, 90_002], None), Some(8));
+        assert_eq!(end_after([90_000, 90_001, 90_002, 10, 9], None), Some(8));
+        assert_eq!(end_after([90_000, 90_001, 90_002, 8, 9], None), Some(24_465));
+        assert_eq!(end_after([90_000, 90_001, 90_002, 8, 9], Some(10)), Some(10));
     }
 
     #[test]

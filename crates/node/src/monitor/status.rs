@@ -95,11 +95,8 @@ pub fn with_turn(core: &Core, mut status: NodeStatus, start_risk: Option<String>
     let parents = chain.lock().parents(tip);
     let seats = core.window().seats;
     status.own_slots = key.map(|key| super::turn::own_slots(key, tip, &schedule, &parents, seats));
-    let Verdict { lists, has_source, .. } = core.verdict();
-    let earlier = core.history.lock().earlier_block_slot.filter(|_| status.ready);
-    status.halted_at_slot = earlier.zip(lists.ok()).and_then(|(earlier, lists)| {
-        super::halt::halted_at(tip, earlier.max(status.last_block_slot), lists.as_ref())
-    });
+    let Verdict { has_source, .. } = core.verdict();
+    status.halted_at_slot = core.halt_without_parent().filter(|_| status.ready);
     let is_tip_known = core.tip.lock().is_tip_known();
     status.restart_risk = if let Some(risk) = start_risk {
         risk

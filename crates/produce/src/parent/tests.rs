@@ -98,6 +98,24 @@ fn a_block_that_is_too_far_back_to_name_begins_no_second_chain() {
     assert_eq!(evidence(None, &[&[far]], 99).on_new_chain().parent(), Err(Doubt::TooFar(far)));
 }
 
+/// Bug 12007.
+#[test]
+fn after_a_halt_a_chain_of_ones_own_goes_on_from_the_newest_block_of_any_seat() {
+    let (seats, [older, last]) = (Seats::ONE.then(0, 4), [20, 23]);
+    let halted = |logged, named: &[&[u64]]| Evidence {
+        spans_halts: true,
+        seats,
+        ..evidence(logged, named, 99)
+    };
+    assert_eq!(halted(Some(last), &[&[older, last]]).parent(), Ok(Some(block(last))));
+    for logged in [None, Some(older)] {
+        let lacking = halted(logged, &[&[older, last]]);
+        assert_eq!(lacking.clone().with_old(Fetched::Coming).parent(), Err(Doubt::Lacks(last)));
+        assert_eq!(lacking.with_old(Fetched::Checked).parent(), Ok(Some(block(last))));
+    }
+    assert_eq!(halted(Some(last), &[&[SLOT - 1]]).parent(), Err(Doubt::Lacks(SLOT - 1)));
+}
+
 #[test]
 fn other_seats_blocks_are_awaited_only_by_a_node_that_has_no_parent() {
     let of_four = |logged, named: &[u64]| {

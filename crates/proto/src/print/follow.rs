@@ -14,7 +14,7 @@ impl FollowPrinter {
         Self(Printer { prints_seq: false, ..Printer::new(style).with_times() })
     }
 
-    /// Writes one line for each event of a kind that this version knows.
+    /// Writes one line for each event of a kind that this version knows, but none for `far_parent`.
     pub fn print(&mut self, batch: FollowBatch, out: &mut impl Write) -> io::Result<()> {
         let mut events = Vec::new();
         for (kind, unlogged) in
@@ -32,6 +32,8 @@ impl FollowPrinter {
                 FollowKind::Drop(it) => Kind::Drop(it),
                 FollowKind::Overload(it) => Kind::Overload(it),
                 FollowKind::Restart(it) => Kind::Restart(it),
+                // A reader of the lines links blocks by their ids.
+                FollowKind::FarParent(_) => continue,
                 FollowKind::Missing(missing) => {
                     self.0.print_all(&std::mem::take(&mut events), out)?;
                     self.print_missing(missing, out)?;

@@ -174,6 +174,11 @@ impl Following {
         self.gate.searches.begin_beside_spared(|slot| self.backlog.has(slot), now)
     }
 
+    /// Whether that ancestor may be in an earlier slot. Its search may then end with that slot's block.
+    pub fn may_be_earlier(&self, block: BlockName) -> bool {
+        self.gate.may_be_earlier(block)
+    }
+
     /// False once the block has come from the log. Its search may then be dropped.
     pub fn needs_search(&self, block: BlockName) -> bool {
         self.gate.searches.is_running(block)
@@ -183,6 +188,11 @@ impl Following {
     /// that it is durable first.
     pub fn end_search(&mut self, block: BlockName, found: Option<Ancestor>, now: Duration) {
         match found {
+            // It is sought again under its own slot, since the log may take it.
+            Some(Ancestor { block: earlier, .. }) if earlier.slot < block.0 => {
+                self.gate.searches.note_found(block, earlier.bytes, now);
+                self.gate.place_far_parent((earlier.slot, block.1), now);
+            }
             Some(ancestor) => {
                 self.gate.searches.note_found(block, ancestor.block.bytes, now);
                 self.backlog.add_ancestor(ancestor);

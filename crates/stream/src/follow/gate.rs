@@ -1,14 +1,15 @@
 //! Decides what one follower is given. It judges a range by its slot, indices and roots alone, and
 //! never by its place in a log. So a source may offer anything, at any time and more than once.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelway_ancestry::{NO_ID, Seats};
+use keelway_ancestry::{NO_ID, Seats, may_be_earlier};
 use keelway_fragment::{PublicKey, Root};
 use keelway_proto::{
-    Abandoned, Begun, Block, BlockName, Conflict, FollowEvent, FollowKind, Inventory, Missing,
-    Range,
+    Abandoned, Begun, Block, BlockName, Conflict, FarParent, FollowEvent, FollowKind, Inventory,
+    Missing, Range,
 };
 use prost::Message;
 
@@ -37,6 +38,8 @@ pub struct Gate {
     has: Inventory,
     /// For the parents that `has` lacks.
     pub searches: Searches,
+    /// Those of them that may be in an earlier slot than their child names, by id and that slot.
+    far_parents: BTreeSet<(Root, u64)>,
     /// The chain's, each of which may begin with a block of its own.
     pub seats: Seats,
     leader_of: Box<dyn Fn(u64) -> Option<PublicKey> + Send>,
@@ -51,12 +54,16 @@ impl Gate {
         leader_of: impl Fn(u64) -> Option<PublicKey> + Send + 'static,
         now: Duration,
     ) -> Self {
-        let mut searches = Searches::default();
-        for ((slot, _), parent) in has.blocks().filter(|&(it, parent)| lacks(&has, it.0, parent)) {
-            searches.want(parent, &[leader_of(slot)], now);
+        let (searches, far_parents, events, event_bytes) = Default::default();
+        let (listed, seats, leader_of) =
+            (Vec::from_iter(has.blocks()), Seats::ONE, Box::new(leader_of));
+        let mut gate = Self { has, searches, far_parents, seats, leader_of, events, event_bytes };
+        // Newest first, so that each far parent is wanted before its own entry comes.
+        for (block @ (slot, _), parent) in listed.into_iter().rev() {
+            gate.place_far_parent(block, now);
+            gate.want_parent(slot, parent, &[(gate.leader_of)(slot)], now);
         }
-        let (seats, leader_of) = (Seats::ONE, Box::new(leader_of));
-        Self { has, searches, seats, leader_of, events: Vec::new(), event_bytes: 0 }
+        gate
     }
 
     /// What the consumer will have once it has had all events so far.
@@ -133,10 +140,47 @@ impl Gate {
         // A search stays on the account of those who began it, however far back it leads.
         let leaders = searches.unwrap_or_else(|| vec![(self.leader_of)(slot)]);
         self.searches.end((slot, NO_ID));
-        if lacks(&self.has, slot, parent) {
-            self.searches.want(parent, &leaders, now);
+        self.place_far_parent((slot, id), now);
+        if self.want_parent(slot, parent, &leaders, now) {
+            let earlier = self.has.blocks().map(|it| it.0).take_while(|it| it.0 < parent.0);
+            let had = { earlier }.find(|it| it.1 == parent.1);
+            had.into_iter().for_each(|it| self.place_far_parent(it, now));
         }
         true
+    }
+
+    /// Returns whether the consumer lacks it in the named slot, and it may be in an earlier one.
+    fn want_parent(
+        &mut self,
+        child_slot: u64,
+        parent @ (slot, id): BlockName,
+        leaders: &[Option<PublicKey>],
+        now: Duration,
+    ) -> bool {
+        if !lacks(&self.has, child_slot, parent) {
+            return false;
+        }
+        self.searches.want(parent, leaders, now);
+        let is_far = may_be_earlier(child_slot, slot) && id != NO_ID;
+        self.far_parents.extend(is_far.then_some((id, slot)));
+        is_far
+    }
+
+    /// Whether this wanted parent may be in an earlier slot.
+    pub fn may_be_earlier(&self, (slot, id): BlockName) -> bool {
+        self.far_parents.contains(&(id, slot))
+    }
+
+    /// Takes a checked block's slot and id. If children name it by later slots, the consumer is told the true one.
+    pub fn place_far_parent(&mut self, block @ (true_slot, id): BlockName, now: Duration) {
+        let named = self.far_parents.extract_if((id, true_slot)..=(id, u64::MAX), |_| true);
+        for (_, slot) in Vec::from_iter(named.filter(|it| it.1 > true_slot)) {
+            let leaders = self.searches.end((slot, id)).unwrap_or_default();
+            self.give(FollowKind::FarParent(FarParent { slot, id: bytes_of(id), true_slot }));
+            if lacks(&self.has, slot, block) {
+                self.searches.want(block, &leaders, now);
+            }
+        }
     }
 
     /// The same for a block that does not come from the log. Its event says so.

@@ -175,6 +175,39 @@ fn a_missing_ancestor_is_named_once_after_two_seconds_and_says_if_it_is_unschedu
     assert_eq!(told, [vec![], vec![(4, false), (4000, true)], vec![]]);
 }
 
+/// Bug 12007.
+#[test]
+fn a_parent_before_a_halt_is_told_by_its_true_slot_whenever_it_comes() {
+    let (last, named) = ((10, [1; 32]), (24_465, [1; 32]));
+    let blocks = [block(last, (0, [0; 32])), block((90_000, [2; 32]), named)];
+    let give = |gate: &mut Gate, block: &Block| {
+        let range = Range { slot: block.slot, end: 1, root: block.id.clone(), ..Range::default() };
+        gate.offer_range(range, None);
+        assert!(gate.offer_block(block.clone(), START));
+    };
+    let told = |gate: &mut Gate| {
+        Vec::from_iter(gate.take_events().into_iter().filter_map(|event| match event.kind? {
+            FollowKind::FarParent(it) => Some((it.slot, it.true_slot)),
+            _ => None,
+        }))
+    };
+    for order in [[0, 1], [1, 0]] {
+        let mut gate = gate_for(&Inventory::from_slot(1));
+        order.iter().for_each(|&nth| give(&mut gate, &blocks[nth]));
+        for mut gate in [gate_for(gate.has()), gate] {
+            assert_eq!((told(&mut gate), gate.searches.wanted()), (vec![(24_465, 10)], 0));
+        }
+    }
+    for (lowest_slot, next_search) in [(10, Some(last)), (11, None)] {
+        let mut gate = gate_for(&Inventory::from_slot(lowest_slot));
+        give(&mut gate, &blocks[1]);
+        assert!(gate.searches.begin(|_| false, START) == Some(named) && gate.may_be_earlier(named));
+        gate.place_far_parent(last, START);
+        assert_eq!(told(&mut gate), [(24_465, 10)]);
+        assert_eq!(gate.searches.begin(|_| false, START), next_search);
+    }
+}
+
 #[test]
 fn a_parent_that_is_named_by_zeros_is_missing_only_in_an_empty_slot_in_mid_chain() {
     let by_zeros = |slot| block((slot, [1; 32]), (slot - 1, [0; 32]));

@@ -70,7 +70,7 @@ fn same_kind(kind: FollowKind) -> Option<Kind> {
         FollowKind::Drop(it) => Kind::Drop(it),
         FollowKind::Overload(it) => Kind::Overload(it),
         FollowKind::Restart(it) => Kind::Restart(it),
-        FollowKind::Missing(_) => return None,
+        FollowKind::Missing(_) | FollowKind::FarParent(_) => return None,
     })
 }
 

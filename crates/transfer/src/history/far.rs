@@ -69,7 +69,10 @@ impl<S: Sources> History<S> {
             let holders = Vec::from_iter(holders);
             match self.transfer(link.child, &holders, Limit::Listed).await? {
                 (Some((_, parent)), ..) if parent == link.parent => {
-                    if !self.starts_chain(link.child.0, parent).await? {
+                    if let Some(parent) = self.true_parent(link.child.0, parent).await?
+                        && !self.is_told(parent)
+                        && !self.starts_chain(link.child.0, parent).await?
+                    {
                         return Ok(Some(parent));
                     }
                 }

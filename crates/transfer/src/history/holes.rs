@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use keelway_ancestry::{ANCHOR_SLOTS, Ancestry, Block, NO_ID, Seat, SlotSet};
+use keelway_ancestry::{
+    ANCHOR_SLOTS, Ancestry, Block, FURTHEST_PARENT_SLOTS, NO_ID, Seat, SlotSet,
+};
 use keelway_fragment::Root;
 
 use super::far::FarLinks;
@@ -17,8 +19,6 @@ use super::{BlockName, Sources, Step};
 const MOST_WANTED: usize = 8192;
 /// So many gaps may wait for a later block, so that holders who all trickle don't keep the call silent.
 const MOST_OVERDUE: usize = 16;
-/// No block names a parent further back.
-const FURTHEST_PARENT_SLOTS: u64 = u16::MAX as u64;
 /// A seat may stay empty for good. So once the other seats have gone on past the range for this many
 /// rounds, the call stops waiting for its blocks, and names its empty slots as gaps.
 const MOST_ROUNDS_AWAITED: u64 = 256;
@@ -57,6 +57,8 @@ pub struct History<S: Sources> {
     pub(super) waiting: Option<(BlockName, Linked<S::Block>)>,
     /// `None` until the rest of the range is done.
     pub(super) far_links: Option<FarLinks>,
+    /// The slots that the log knows as far parents, but that have turned out to stand for earlier ones.
+    pub(super) stand_ins: SlotSet,
     is_done: bool,
 }
 
@@ -80,6 +82,7 @@ impl<S: Sources> History<S> {
             overdue: BTreeSet::new(),
             waiting: None,
             far_links: None,
+            stand_ins: SlotSet::default(),
             is_done: slots.is_empty(),
             store,
             slots,
@@ -163,7 +166,7 @@ impl<S: Sources> History<S> {
             return Ok(());
         }
         // The log remembers a far parent's slot for longer than its child.
-        let far_parents = self.store.far_parents();
+        let far_parents = self.store.far_parents().without(&self.stand_ins);
         let untold = far_parents.within(self.slots.clone()).find_map(|run| self.holes(run).next());
         if let Some(hole) = untold {
             return self.name_gap(hole.start, None).await;
@@ -193,7 +196,10 @@ impl<S: Sources> History<S> {
             }
             return Ok(());
         };
-        let names_a_parent = (self.slots.start..name.0).contains(&parent.0)
+        let true_parent = self.true_parent(name.0, parent).await?;
+        let parent = true_parent.unwrap_or(parent);
+        let names_a_parent = true_parent.is_some()
+            && (self.slots.start..name.0).contains(&parent.0)
             && !self.starts_chain(name.0, parent).await?;
         if names_a_parent && parent.0 < self.ancestry.floor() {
             // The call has forgotten whether it gave that block. To give it now could repeat it for ever.

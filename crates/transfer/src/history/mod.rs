@@ -12,6 +12,7 @@
 
 mod again;
 mod far;
+mod far_parent;
 mod first_block;
 mod holes;
 mod last_round;
@@ -29,6 +30,7 @@ use keelway_sequencer::FarLink;
 use keelway_signature::PublicKey;
 use keelway_types::{Seats, SlotSet};
 
+pub use self::far_parent::{FarParent, find_far_parent};
 pub use self::first_block::FirstBlock;
 pub use self::holes::History;
 pub use self::listing::Listing;

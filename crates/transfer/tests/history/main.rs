@@ -1,6 +1,7 @@
 //! History's choice of blocks and peers, against sources that only name their blocks.
 
 mod damage;
+mod halts;
 mod rig;
 mod seats;
 mod verdicts;

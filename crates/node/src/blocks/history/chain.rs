@@ -14,8 +14,11 @@ use keelway_fragment::{PublicKey, Root, alpenglow::Alpenglow};
 use keelway_pool::{Queue, run};
 use keelway_stream::archive::MOST_SLOTS_PER_LOOK_UP;
 use keelway_transfer::draft::Draft;
-use keelway_transfer::history::{BlockName, FirstBlock, Listing, Sources};
+use keelway_transfer::history::{
+    BlockName, FarParent, FirstBlock, Listing, Sources, find_far_parent,
+};
 use keelway_transfer::{FIRST_PATIENCE, Limit, Plan, SMALL_BYTES, Scope};
+use keelway_types::may_be_earlier;
 
 use super::LogAndPeers;
 use crate::blocks::fetch;
@@ -36,6 +39,8 @@ pub(super) struct Chain {
     next: Option<BlockName>,
     /// The id by which an Alpenglow child names `next`. Its `parent_id` is tried first, since peers list blocks by that.
     named: Option<Root>,
+    /// How many sources have not ruled out that `next` is in an earlier slot.
+    unsure: u32,
     /// The peers that gave the last block, if it did not come from the log.
     givers: Vec<PublicKey>,
     is_last_small: bool,
@@ -51,6 +56,7 @@ impl Chain {
             slots,
             next: Some(head),
             named: None,
+            unsure: 0,
             givers: Vec::new(),
             is_last_small: false,
             listed,
@@ -100,7 +106,7 @@ impl Chain {
                 Err(Refusal::NotFound(_)) if self.sources.leader(slot).is_none() => {
                     ("unscheduled", 0)
                 }
-                Err(Refusal::NotFound(it)) => ("not_found", it.unreachable_peers),
+                Err(Refusal::NotFound(it)) => ("not_found", it.unreachable_peers.max(self.unsure)),
                 Err(refusal) => return Err(refusal),
             };
             self.next = None;
@@ -132,7 +138,16 @@ impl Chain {
     async fn go_on(&mut self, child_slot: u64, parent: BlockName) -> Result<(), Refusal> {
         let is_start = parent.0 >= child_slot
             || (parent.1 == NO_ID && !self.has_block_below(child_slot, parent.0).await?);
-        self.next = (!is_start).then_some(parent);
+        (self.next, self.unsure) = ((!is_start).then_some(parent), 0);
+        if may_be_earlier(child_slot, parent.0)
+            && parent.1 != NO_ID
+            && parent.0 >= *self.slots.start()
+        {
+            match find_far_parent(&self.sources, parent).await? {
+                FarParent::Found(_, slot) => self.next = Some((slot, parent.1)),
+                FarParent::Unfound(unsure) => self.unsure = unsure,
+            }
+        }
         Ok(())
     }
 

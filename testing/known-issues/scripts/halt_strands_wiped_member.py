@@ -8,6 +8,7 @@ Exit 1 unless the wiped one builds on the last block, and then follows and lists
 from rigs.basics import CONTROL, opt, until, within
 from rigs.cluster import Consumer, Net, light, main
 from rigs.overrides import run_as, shift
+from rigs.readers import Reader
 
 
 async def case(net: Net) -> bool:
@@ -20,7 +21,9 @@ async def case(net: Net) -> bool:
     (block := net.folder / "block").write_text("bytes")
 
     async def lead() -> list[dict[str, object]]:
-        _, led, said = await wiped.command("submit", block, "--next", "--identity", key, patience=30)
+        _, led, said = await wiped.command(
+            "submit", block, "--next", "--identity", key, patience=30
+        )
         net.say(led, said)
         return led
 
@@ -38,10 +41,10 @@ async def case(net: Net) -> bool:
     head = f"{slots[-1]}:{led[0]['id']}"
     code, lines, _ = await wiped.command("history", 0, slots[-1], "--chain", head)
     listed = [it["slot"] for it in lines if it["event"] == "block"]
-    follower = Consumer(wiped, "--from-slot", 0, command="follow")
-    await within(lambda: len(follower.blocks) == len(slots), 15)
-    net.say("the chain:", slots, "history:", code, listed, "follow:", sorted(follower.blocks))
-    return code != 0 or listed != slots[::-1] or sorted(follower.blocks) != slots
+    follower = Reader(wiped, "follow", "--from-slot", 0)
+    has_all = await within(lambda: all(follower.of(slot, "block") for slot in slots), 15)
+    net.say("the chain:", slots, "history:", code, listed, "follow has all:", has_all)
+    return code != 0 or listed != slots[::-1] or not has_all
 
 
 main(case)

@@ -60,6 +60,11 @@ pub(crate) enum Doubt {
          --cold-start overrides this"
     )]
     MayHaveBegun,
+    #[error(
+        "the node has no block, but its primary or spare has named one; start that node, or name the \
+         parent. On a new chain, --cold-start overrides this"
+    )]
+    HasBegun,
 }
 
 #[derive(Clone, Debug)]
@@ -77,6 +82,8 @@ pub(crate) struct Evidence {
     pub later: Option<u64>,
     /// `None` if the node has no peers.
     pub lists: Option<Lists>,
+    /// See [`Node::has_heard_of_block`](crate::Node::has_heard_of_block). Lists are newer, so it counts only without them.
+    pub has_heard_of_block: bool,
     /// For each of [`Self::old_blocks`].
     pub fetched: BTreeMap<BlockName, Fetched>,
     /// When the first of those was wanted, since no fetch begins before that.
@@ -95,6 +102,7 @@ impl Evidence {
             logged,
             later,
             lists,
+            has_heard_of_block: false,
             fetched,
             sought_old_at,
             now,
@@ -133,6 +141,7 @@ impl Evidence {
                 None if self.lists.iter().any(|it| it.empty_below < round.start.max(1)) => {
                     Err(Doubt::MayHaveBegun)
                 }
+                None if self.lists.is_none() && self.has_heard_of_block => Err(Doubt::HasBegun),
                 None => Ok(None),
             },
         }

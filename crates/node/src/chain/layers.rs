@@ -31,6 +31,8 @@ pub struct Layers {
     /// The same without the note of an earlier end.
     others_begin: Option<u64>,
     pub notes: ChainNotes,
+    /// As the start has read them.
+    pub notes_at_start: ChainNotes,
     /// As `timing_giver` gave them.
     pub set_timing: SlotTiming,
     pub timing_giver: TimingGiver,
@@ -59,6 +61,7 @@ impl Layers {
         );
         epochs.faults().for_each(|fault| tracing::error!(fault, "a stored epoch is left out"));
         let (filed, unfiled, rotated, rotated_at_halt) = Default::default();
+        let notes = ChainNotes::in_data_dir(&settings.data_dir);
         let set_timing = settings.slot_timing();
         let (timing_giver, upstreams_timing) = match settings.takes_timing_from_upstream() {
             true => (TimingGiver::Upstream, set_timing.clone()),
@@ -72,7 +75,8 @@ impl Layers {
             rotation: Rotation::new(&settings.rotation).map(Arc::new),
             rotation_end: None,
             others_begin: None,
-            notes: ChainNotes::in_data_dir(&settings.data_dir),
+            notes_at_start: notes.clone(),
+            notes,
             set_timing,
             timing_giver,
             upstreams_timing,

@@ -14,15 +14,18 @@ use crate::core::Core;
 
 const SEATS_FILE: &str = "seats";
 const ROTATION_END_FILE: &str = "rotation-end";
+const BEGUN_FILE: &str = "chain-begun";
 const STORE_EVERY: Duration = Duration::from_millis(500);
 
-/// Two small files of the data folder. A chain that has neither several seats nor changed leaders has none.
+/// Small files of the data folder. Each is there only if it has something to say.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChainNotes {
     /// The seats with which the node last ran, which it may have from flags or an upstream.
     pub seats: Vec<SeatChange>,
     /// The slot at which other leaders took the place of `rotation`, once the tip has reached it.
     pub rotation_end: Option<u64>,
+    /// The version of the chain of which the node's primary or spare has named a block. The log may have none.
+    pub begun: Option<u16>,
 }
 
 impl ChainNotes {
@@ -32,7 +35,8 @@ impl ChainNotes {
         let seats = read_text(&disk, SEATS_FILE);
         let seats: Option<_> = seats.split_whitespace().map(|it| it.parse().ok()).collect();
         let rotation_end = read_text(&disk, ROTATION_END_FILE).trim().parse().ok();
-        Self { seats: seats.unwrap_or_default(), rotation_end }
+        let begun = read_text(&disk, BEGUN_FILE).trim().parse().ok();
+        Self { seats: seats.unwrap_or_default(), rotation_end, begun }
     }
 
     fn of(core: &Core) -> Self {
@@ -50,7 +54,10 @@ impl ChainNotes {
     fn store(&self, disk: &dyn Disk) -> io::Result<()> {
         let seats = String::from_iter(self.seats.iter().map(|change| format!("{change}\n")));
         let rotation_end = self.rotation_end.map(|slot| slot.to_string()).unwrap_or_default();
-        for (name, text) in [(SEATS_FILE, seats), (ROTATION_END_FILE, rotation_end)] {
+        let begun = self.begun.map(|version| version.to_string()).unwrap_or_default();
+        for (name, text) in
+            [(BEGUN_FILE, begun), (SEATS_FILE, seats), (ROTATION_END_FILE, rotation_end)]
+        {
             if !text.is_empty() {
                 replace_text(disk, name, text)?;
             } else if disk.size_of(name).is_ok() {
@@ -61,9 +68,28 @@ impl ChainNotes {
     }
 }
 
+impl Core {
+    /// A peer has named a block. Only a node with a primary or a spare can come to be the only member with no
+    /// block in its log, so no other notes that.
+    pub fn note_chain_begun(&self) {
+        let version = Some(self.settings.chain_version);
+        if (self.settings.primary.is_some() || !self.settings.spares.is_empty())
+            && std::mem::replace(&mut self.layers.lock().notes.begun, version) != version
+        {
+            self.leading.notes_changed.notify_one();
+        }
+    }
+
+    /// Whether any run has noted that, and the operator does not overrule it.
+    pub fn has_heard_of_block(&self) -> bool {
+        let begun = self.layers.lock().notes.begun;
+        begun == Some(self.settings.chain_version) && !self.settings.cold_start
+    }
+}
+
 /// Keeps the files up to date. A write that fails, as on a full disk, is tried again.
 pub async fn keep_stored(core: Arc<Core>) {
-    let mut stored = core.layers.lock().notes.clone();
+    let mut stored = core.layers.lock().notes_at_start.clone();
     loop {
         let notes = ChainNotes::of(&core);
         if notes != stored {
@@ -72,6 +98,6 @@ pub async fn keep_stored(core: Arc<Core>) {
             let store = move || notes.store(&*weak.upgrade()?.folder.disk).ok().map(|()| notes);
             stored = keelway_pool::run(Queue::Upkeep, store).await.unwrap_or(stored);
         }
-        tokio::time::sleep(STORE_EVERY).await;
+        _ = tokio::time::timeout(STORE_EVERY, core.leading.notes_changed.notified()).await;
     }
 }

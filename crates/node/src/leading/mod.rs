@@ -13,6 +13,7 @@ use std::time::Duration;
 use keelway_api::proto::BlockName;
 use keelway_produce::Fetched;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 /// Long enough to ask a sample of the largest cluster.
@@ -25,6 +26,8 @@ pub struct Leading {
     /// The [mark](crate::ingest::socket_wait::SocketWait::mark) of the last backlog that the log is known to show.
     judged_mark: AtomicU64,
     first_block_sought_at: Mutex<Option<Instant>>,
+    /// The [note](crate::core::Core::note_chain_begun) that the chain has begun is to be stored at once.
+    pub notes_changed: Notify,
 }
 
 impl Leading {

@@ -94,6 +94,10 @@ impl keelway_produce::Node for ApiBackend {
         super::old_parents::fetch(&self.0, block)
     }
 
+    fn has_heard_of_block(&self) -> bool {
+        self.0.core.has_heard_of_block()
+    }
+
     fn seek_first_block(&self) {
         *self.0.core.leading.first_block_sought_at.lock() = Some(tokio::time::Instant::now());
     }

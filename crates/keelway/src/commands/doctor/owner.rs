@@ -13,7 +13,7 @@ use crate::commands::findings::Finding;
 use crate::commands::quoted;
 
 /// The data folder itself, and the node's files at its top.
-const AT_THE_TOP: [&str; 11] = [
+const AT_THE_TOP: [&str; 12] = [
     "",
     "takeover",
     "begun-slots",
@@ -22,6 +22,7 @@ const AT_THE_TOP: [&str; 11] = [
     "host-pace",
     "seats",
     "rotation-end",
+    "chain-begun",
     "reserve",
     "solana-validators",
     EPOCH_FOLDER,

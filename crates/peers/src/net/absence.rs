@@ -61,6 +61,15 @@ impl State {
         Some(self.absence.awaits_since?.elapsed().min(self.in_contact_for()?) >= SPARE_TIME)
     }
 
+    /// The spares that don't follow and where they last did, if this node is the only member.
+    pub fn lost_spares_of_sole_member(&self) -> Vec<(PublicKey, SocketAddr)> {
+        let is_sole = matches!(self.role, Role::Member { .. }) && !self.has_peers();
+        let lost = self
+            .spares()
+            .filter(|key| is_sole && **key != self.member && self.has_no_follower(key));
+        lost.filter_map(|key| Some((*key, *self.membership.last_seen.get(key)?))).collect()
+    }
+
     fn has_no_follower(&self, key: &PublicKey) -> bool {
         self.relatives().all(|it| it.key != *key)
     }

@@ -119,6 +119,7 @@ impl Greeter {
             rounds,
             self.recall_moves(),
             self.look_back(),
+            self.call_lost_spares(),
             self.doubt_delegate(),
             self.keep_fallback(),
             records
@@ -155,6 +156,16 @@ impl Greeter {
                 self.directory.update(|state| state.note_hint(me, address));
             }
             sleep(LOOK_BACK_ROUND).await;
+        }
+    }
+
+    /// Spares learn of a move from other members. The only member has none, so it calls them where they last were.
+    async fn call_lost_spares(&self) {
+        loop {
+            sleep(LOOK_BACK_ROUND).await;
+            let lost = self.directory.state().lost_spares_of_sole_member();
+            join_all(lost.into_iter().map(|(key, at)| self.greet(key, at, GreetingRole::Call)))
+                .await;
         }
     }
 

@@ -2,12 +2,15 @@
 //!
 //! It has one line of numbers, and then that line's checksum: the chain version, the slot below which all count as
 //! begun, the runs `FIRST-LAST` in which all do, and the other begun slots.
+//!
+//! A start sets its room aside, and it is overwritten in place, so that a node can lead on a disk that other programs
+//! have filled. A copy is written first, which counts if a crash has torn the file.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_log::{BLOCK_BYTES, Disk, LogReader, state_file};
+use keelway_log::{BLOCK_BYTES, Blocks, Disk, LogReader, state_file};
 use keelway_pool::Queue;
 use keelway_proto::Refusal;
 use parking_lot::Mutex;
@@ -18,6 +21,8 @@ use crate::begun::{Begun, BegunSlots};
 
 /// In the data folder. A reset of the log leaves it.
 const NOTE_FILE: &str = "begun-slots";
+/// Earlier releases rename this over the note at each write, so it is never older than the note.
+const COPY_FILE: &str = "begun-slots.next";
 /// The longest list fits.
 const MOST_BYTES: usize = 2 * BLOCK_BYTES;
 
@@ -32,6 +37,9 @@ pub struct Note {
 
 impl Note {
     pub fn new(chain_version: u16, folder: Arc<dyn Disk>, log: LogReader) -> Self {
+        if let Err(error) = set_room_aside(&*folder, chain_version) {
+            tracing::warn!(%error, "can't set room aside for {NOTE_FILE}, so leading needs free room");
+        }
         Self { chain_version, folder, log, begun: OnceCell::new(), writing: Arc::default() }
     }
 
@@ -87,17 +95,48 @@ impl Note {
     }
 }
 
-/// `None` if the file is damaged.
+/// `None` if the file is damaged, and its copy can't stand in.
 fn read(folder: &dyn Disk, chain_version: u16) -> io::Result<Option<BegunSlots>> {
-    match state_file::read(folder, NOTE_FILE, MOST_BYTES) {
+    let read = |name| {
+        let bytes = state_file::read(folder, name, MOST_BYTES)?;
+        io::Result::Ok(from_text(chain_version, &String::from_utf8_lossy(&bytes)))
+    };
+    match read(NOTE_FILE) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Some(BegunSlots::default())),
-        bytes => Ok(from_text(chain_version, &String::from_utf8_lossy(&bytes?))),
+        slots => Ok(slots?.or_else(|| read(COPY_FILE).ok()?)),
     }
+}
+
+/// It changes nothing that the files say.
+fn set_room_aside(folder: &dyn Disk, chain_version: u16) -> io::Result<()> {
+    if is_missing(folder) {
+        write(folder, &to_text(chain_version, &BegunSlots::default()))?;
+    }
+    for name in [NOTE_FILE, COPY_FILE] {
+        if folder.size_of(name).unwrap_or(0) < MOST_BYTES as u64 {
+            let file = folder.open_for_overwriting(name)?;
+            file.allocate(MOST_BYTES as u64, MOST_BYTES as u64)?;
+            file.sync().and_then(|()| folder.sync_folder())?;
+        }
+    }
+    Ok(())
+}
+
+fn is_missing(folder: &dyn Disk) -> bool {
+    folder.size_of(NOTE_FILE).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
 
 /// A crash leaves the old text or the new.
 fn write(folder: &dyn Disk, text: &str) -> io::Result<()> {
-    state_file::replace(folder, NOTE_FILE, text.into())
+    let blocks = Blocks::holding(text.as_bytes());
+    let overwrite = |name| folder.open_for_overwriting(name)?.write_durably(0, &blocks);
+    overwrite(COPY_FILE)?;
+    if is_missing(folder) {
+        // A file that is made in place would read as damaged until it is written.
+        folder.rename(COPY_FILE, NOTE_FILE)?;
+        return folder.sync_folder();
+    }
+    overwrite(NOTE_FILE)
 }
 
 fn to_text(chain_version: u16, BegunSlots { all_below, runs, listed }: &BegunSlots) -> String {
@@ -137,6 +176,7 @@ mod tests {
         let longest = BegunSlots { all_below: 9, runs, listed };
         for (seed, steps) in (0..20).flat_map(|seed| (0..8).map(move |steps| (seed, steps))) {
             let disk = SimDisk::new(seed);
+            set_room_aside(&disk, 7).unwrap();
             write(&disk, &to_text(7, &old)).unwrap();
             disk.crash_after(steps);
             let is_stored = write(&disk, &to_text(7, &longest)).is_ok();
@@ -145,6 +185,20 @@ mod tests {
             assert!(found == longest || (found == old && !is_stored), "{seed} {steps}");
             assert!(is_stored || steps < 7);
         }
+    }
+
+    #[test]
+    fn the_copy_stands_in_for_a_damaged_note_and_a_start_hides_no_damage() {
+        let (disk, slots) = (SimDisk::new(0), BegunSlots { all_below: 3, ..BegunSlots::default() });
+        state_file::replace(&disk, NOTE_FILE, to_text(7, &slots).into()).unwrap();
+        set_room_aside(&disk, 7).unwrap();
+        assert_eq!(read(&disk, 7).unwrap(), Some(slots.clone()));
+        disk.rot_at(NOTE_FILE, 2);
+        set_room_aside(&disk, 7).unwrap();
+        assert_eq!(read(&disk, 7).unwrap(), None);
+        write(&disk, &to_text(7, &slots)).unwrap();
+        disk.rot_at(NOTE_FILE, 2);
+        assert_eq!(read(&disk, 7).unwrap(), Some(slots));
     }
 
     #[test]

@@ -13,10 +13,11 @@ use crate::commands::findings::Finding;
 use crate::commands::quoted;
 
 /// The data folder itself, and the node's files at its top.
-const AT_THE_TOP: [&str; 12] = [
+const AT_THE_TOP: [&str; 13] = [
     "",
     "takeover",
     "begun-slots",
+    "begun-slots.next",
     "addresses",
     "relayed",
     "host-pace",

@@ -154,7 +154,9 @@ async fn a_slot_that_has_ended_is_still_asked_for_and_comes_late() {
     cluster.state.lock().unwrap().1 = withheld;
     cluster.make(232..240);
     rig.until(|it| it.blocks == 14).await;
+    let since = std::time::Instant::now();
     while rig.until(|_| true).await.chain.unwrap().gaps == 0 {
+        assert!(since.elapsed() < PATIENCE, "slot 231 gets no gap");
         let next = cluster.made.last_key_value().unwrap().0 + 1;
         cluster.make(next..=next);
         rig.until(|it| it.last_block_slot == Some(next)).await;

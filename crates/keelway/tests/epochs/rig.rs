@@ -76,7 +76,7 @@ impl Rig {
     pub async fn until(&self, condition: impl Fn(&NodeStatus) -> bool) -> NodeStatus {
         let since = Instant::now();
         loop {
-            match self.client.status().await {
+            match tokio::time::timeout(PATIENCE, self.client.status()).await.expect("a status") {
                 Ok(status) if condition(&status) => return status,
                 other => assert!(
                     since.elapsed() < PATIENCE,

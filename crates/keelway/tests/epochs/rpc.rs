@@ -211,8 +211,10 @@ async fn the_finalized_slot_hides_no_hole_that_a_follower_needs() {
     rig.until(|it| it.window.unwrap().root == Some(290) && needed(it).is_none()).await;
     let mut follower = rig.client.follow(Inventory::from_slot(280));
     let mut has = Inventory::from_slot(280);
+    let until = tokio::time::Instant::now() + PATIENCE;
     while has.blocks().count() < 19 {
-        let events = follower.next_batch().await.unwrap().events;
+        let batch = tokio::time::timeout_at(until, follower.next_batch()).await;
+        let events = batch.unwrap().unwrap().events;
         events.iter().flat_map(|it| &it.kind).for_each(|it| has.note(it).unwrap());
     }
     let reading = tokio::spawn(async move { while follower.next_batch().await.is_ok() {} });

@@ -6,6 +6,7 @@ use keelway_client::proto::{MOST_EPOCH_SLOTS, MOST_VALIDATORS, SetEpochRequest, 
 use keelway_client::{Client, Error, NodeStatus, Refusal};
 
 use crate::rig::{Rig, key};
+use crate::support::set_up::PATIENCE;
 use crate::support::{Running, member::until, skip};
 
 const SLOTS: u64 = 432_000;
@@ -164,9 +165,12 @@ fn longest_epoch(number: u64) -> SetEpochRequest {
 
 /// Gives an epoch again while the disk is slow. Returns the first slot that the node has a leader for.
 async fn give(rig: &Rig, epoch: SetEpochRequest) -> Result<u64, Error> {
+    let since = std::time::Instant::now();
     loop {
         match rig.client.set_epoch(epoch.clone()).await {
-            Err(Error::Refused(Refusal::NotStored(why))) if why.contains("slow") => {}
+            Err(Error::Refused(Refusal::NotStored(why))) if why.contains("slow") => {
+                assert!(since.elapsed() < PATIENCE, "{why}");
+            }
             outcome => return outcome.map(|schedule| schedule.first_slot),
         }
     }

@@ -1,6 +1,6 @@
 # 12007: a halt of 65,535 slots ends a chain
 
-Status: open
+Status: fixed
 
 Found by two models, testing a chain of one's own and nodes in the field.
 
@@ -10,6 +10,6 @@ Found by two models, testing a chain of one's own and nodes in the field.
 
 **Cause.** A fragment names its parent by an offset of 16 bits, and the tip follows the clock through a halt. The search for a parent stopped at that distance, and "none" was taken for a chain's first block.
 
-**What is fixed.** No tool begins a second chain. `MayLead` and Produce's default parent refuse, `submit` exits with 1, and `status` fails with `halted`. Raising `genesis-unix-ms` on every node by a little less than the length of the halt lets the chain go on from its last block. `after_a_long_halt_no_second_chain_begins_and_the_fix_that_status_gives_works` tests that on one node.
+**Fix.** First every tool refused to begin a second chain. Now the chain goes on: the first block after the halt states the greatest offset, and its parent's id says which block it means. [The design](../parents-across-a-halt.md) has the rules and what they cost. Under Solana's rules the tools still refuse.
 
-**What is open.** The chain does not go on by itself, as `halt_ends_chain.py` shows. The contract lets an offset of 65,535 stand for an earlier slot, with the parent's id saying which. That was not tried. The node's search for ancestors, History and all three clients name a parent by slot and id, and each would have to find one by its id alone.
+**Tests.** `halt_ends_chain.py` and `halt_strands_wiped_member.py`, which both fail without the fix. `a_chain_goes_on_after_halts_of_hours_and_of_months` and `links_blocks_across_a_long_halt` cover the three clients, and `crates/transfer/tests/history/halts.rs` covers History.

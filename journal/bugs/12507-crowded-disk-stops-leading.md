@@ -1,6 +1,6 @@
 # 12507: on a crowded disk a node passes `status`, but can't lead
 
-Status: open
+Status: fixed
 
 Found by a model testing leading on a full disk.
 
@@ -10,6 +10,10 @@ Found by a model testing leading on a full disk.
 
 **Cause,** by reading. Each begun slot makes a new file (`produce/src/note.rs`), which gets no room from the log.
 
-**A fix to try.** Set the note's blocks aside at the start and overwrite them in turn, as for `takeover`. Report a failed note in `status` and `MayLead`.
+**Fix.** A start sets aside room for `begun-slots` and for a copy, and each begun slot overwrites the copy and then the note. The format is the same, so every release reads it. The copy has the name of the earlier releases' unfinished file. They rename that away at each write, so a stale copy can't stand in for a damaged note after a downgrade.
+
+**Cost.** Three more syncs at a folder's first start. A begun slot takes two syncs, as before.
+
+**What it leaves.** If the disk is already full at the first start of this release, or a snapshot shares the files, `Produce` fails with `not_stored` as before.
 
 **Test.** `crowded_disk_stops_leading.py`.

@@ -1,6 +1,6 @@
 # 13005: the only member of a cluster forgets at a restart that its chain has begun
 
-Status: open
+Status: fixed
 
 It is what the fix of bug 13402 left.
 
@@ -8,6 +8,8 @@ It is what the fix of bug 13402 left.
 
 **Cause.** The blocks that its primary named are kept only in memory, and a log takes no block from before its start.
 
-**A fix, not tried.** Store the newest named block in the data folder, and refuse a first block while that file exists.
+**Fix.** A node with a primary or a spare writes `chain-begun` as soon as any block is named to it. The only member then offers no first block, unless it has `--cold-start`. The file does not name the block: it would have to be rewritten for each one, and a stale name would be offered as a parent.
+
+**What it leaves.** A spare that has never heard its primary knows of no block, just like a sole member that has lost its disk.
 
 **Test.** `lone_failover_begins_second_chain.py kill=1 restart=1`.

@@ -1,6 +1,6 @@
 # 13205: a spare never follows the only member of a list to a new address
 
-Status: open
+Status: fixed
 
 Found by a model testing the operator's steps.
 
@@ -8,6 +8,8 @@ Found by a model testing the operator's steps.
 
 **Cause, from reading.** A member tells its peers of a move, and its spares learn of it from them. The only member has no peer to tell. A spare's stored address only admits that spare's calls.
 
-**A fix, not tried.** A member that starts greets each spare at its stored address.
+**Fix.** Every 2 s the only member greets each spare that does not follow it, at its stored address. The spare checks that claim as it does any other, so it leaves no member that still answers and ranks higher.
+
+**What no node can do.** A member that moves without its folder knows no spare's address, and the spare does not know the new one. The manual says to put that into the spare's peer list.
 
 **Test.** `moved_sole_member_loses_spare.py`.

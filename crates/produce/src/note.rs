@@ -112,14 +112,12 @@ fn set_room_aside(folder: &dyn Disk, chain_version: u16) -> io::Result<()> {
     if is_missing(folder) {
         write(folder, &to_text(chain_version, &BegunSlots::default()))?;
     }
-    for name in [NOTE_FILE, COPY_FILE] {
-        if folder.size_of(name).unwrap_or(0) < MOST_BYTES as u64 {
-            let file = folder.open_for_overwriting(name)?;
-            file.allocate(MOST_BYTES as u64, MOST_BYTES as u64)?;
-            file.sync().and_then(|()| folder.sync_folder())?;
-        }
+    let (bytes, names) = (MOST_BYTES as u64, [NOTE_FILE, COPY_FILE]);
+    if names.iter().all(|name| folder.size_of(name).is_ok_and(|size| size >= bytes)) {
+        return Ok(());
     }
-    Ok(())
+    names.iter().try_for_each(|name| folder.open_for_overwriting(name)?.allocate(bytes, bytes))?;
+    folder.sync_folder()
 }
 
 fn is_missing(folder: &dyn Disk) -> bool {

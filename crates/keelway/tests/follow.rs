@@ -7,6 +7,7 @@ mod support;
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use bytes::Bytes;
 use consumer::Consumer;
@@ -138,19 +139,66 @@ async fn the_client_calls_again_as_its_root_moves_and_fails_if_its_list_outgrows
     assert!(matches!(error, Error::Refused(why) if why == Inventory::too_long()));
 }
 
-/// Bug 11039.
-#[tokio::test]
-async fn the_commands_follower_asks_for_the_holes_that_it_passes_and_names_those_it_gives_up() {
-    let folder = folder_with_schedule();
-    let node = Node::start(folder.path(), "node", own_address(6), 300, "--window-behind 20").await;
+/// It has no block of the slots 270 to 274, nor of 276 to 300.
+fn full_list() -> Inventory {
     let mut has = Inventory::from_slot(270);
     for slot in [275].into_iter().chain(301..).take(MOST_ENTRIES) {
         let (id, parent_id) = (vec![1; 32].into(), vec![0; 32].into());
         let block = proto::Block { slot, id, parent_id, ..proto::Block::default() };
         has.note(&FollowKind::Block(block)).unwrap();
     }
+    has
+}
+
+/// Bug 13550.
+#[tokio::test]
+async fn the_commands_follower_keeps_a_hole_while_a_peer_that_may_have_it_is_out_of_reach() {
+    let (folder, rare) = (folder_with_schedule(), block(272, NO_PARENT, 0));
+    let holder = Node::start(folder.path(), "holder", own_address(7), 272, "").await;
+    submit(&holder, &rare.sets).await;
+    let mut lone = holder.client.follow(Inventory::from_slot(272));
+    read_until(&mut lone, &mut Consumer::default(), |it| it.blocks.len() == 1).await;
+    drop(holder);
+    write_peers(folder.path(), [("holder", 7), ("node", 8), ("other", 9)]);
+    let join = async |name, number| {
+        let flags = format!("--window-behind 20 --peers peers --identity {name}.json");
+        Node::start(folder.path(), name, own_address(number), 300, &flags).await
+    };
+    let (node, _other) = (join("node", 8).await, join("other", 9).await);
+    until(async || node.client.status().await.unwrap().ready).await;
+
     let (report, mut reports) = tokio::sync::mpsc::unbounded_channel();
-    let mut chain = RootlessFollower::new(node.client.follow(has), move |it| _ = report.send(it));
+    let follower = node.client.follow(full_list());
+    let mut chain = RootlessFollower::new(follower, move |it| _ = report.send(it));
+    let mut consumer = Consumer::default();
+    let reading = async {
+        loop {
+            consumer.take(chain.next_batch().await.unwrap().events);
+        }
+    };
+    let come_back = async {
+        // That is time for several rounds of asking.
+        let early = tokio::time::timeout(Duration::from_secs(8), reports.recv()).await;
+        assert!(early.is_err(), "{early:?}");
+        let _holder = join("holder", 7).await;
+        tokio::time::timeout(PATIENCE, reports.recv()).await.unwrap().unwrap()
+    };
+    let given_up = tokio::select! {
+        report = come_back => report,
+        () = reading => unreachable!(),
+    };
+    assert_eq!(given_up, "giving up on slots without a block: 270 to 271, 273 to 274, 276 to 279");
+    assert_eq!(consumer.blocks[&rare.name].1, rare.bytes);
+}
+
+/// Bug 11039.
+#[tokio::test]
+async fn the_commands_follower_asks_for_the_holes_that_it_passes_and_names_those_it_gives_up() {
+    let folder = folder_with_schedule();
+    let node = Node::start(folder.path(), "node", own_address(6), 300, "--window-behind 20").await;
+    let (report, mut reports) = tokio::sync::mpsc::unbounded_channel();
+    let mut chain =
+        RootlessFollower::new(node.client.follow(full_list()), move |it| _ = report.send(it));
     assert_eq!(chain.next_batch().await.unwrap().from_slot, 270);
     let (late, mut consumer) = (block(290, NO_PARENT, 0), Consumer::default());
     submit(&node, &late.sets).await;
@@ -171,7 +219,7 @@ fn json_lines(out: impl Read) -> impl Iterator<Item = Value> {
     BufReader::new(out).lines().map(|line| line.unwrap().parse().unwrap())
 }
 
-fn write_peers(folder: &Path, members: [(&str, u8); 2]) {
+fn write_peers<const N: usize>(folder: &Path, members: [(&str, u8); N]) {
     let line = |(name, number)| {
         let key = Keypair::generate();
         key.write_new(folder.join(format!("{name}.json"))).unwrap();

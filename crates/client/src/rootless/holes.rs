@@ -1,11 +1,16 @@
 //! The slots below a follower's lowest that have had no block, and what it has had of them.
 
+use std::ops::RangeInclusive;
+
 use keelway_proto::runs::Runs;
 use keelway_proto::{
     Abandoned, Begun, FetchedBlock, FollowEvent, FollowKind, FollowRequest, Inventory, Range,
 };
 
 use crate::fill::answers::{ROOT_PREFIX_BYTES, ranges_of};
+
+/// A member may be gone for good, and each skipped slot is a hole. So only the newest runs wait for a silent peer.
+const MOST_UNSURE_RUNS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Holes {
@@ -14,6 +19,8 @@ pub(super) struct Holes {
     had: Inventory,
     /// The last round asked about these after they had left the window.
     asked_late: Runs,
+    /// A peer has not answered about these since then.
+    unsure: Runs,
 }
 
 impl Holes {
@@ -76,9 +83,15 @@ impl Holes {
             .collect()
     }
 
+    pub fn note_unsure(&mut self, slots: RangeInclusive<u64>) {
+        self.unsure.insert(slots);
+    }
+
     /// Ends a round that has asked about these slots after they had left the window, and returns those that it gives up.
-    /// Each gets two such rounds, since a peer that has its block may miss one.
-    pub fn note_asked_late(&mut self, slots: Runs) -> Runs {
+    /// Each gets two such rounds in which every peer answers, since a node of an earlier release does not say if one is silent.
+    pub fn note_asked_late(&mut self, mut slots: Runs) -> Runs {
+        let unsure = Vec::from_iter(std::mem::take(&mut self.unsure).intersection(&slots));
+        unsure.into_iter().rev().take(MOST_UNSURE_RUNS).for_each(|run| slots.remove(run));
         let asked_twice = Runs::from_iter(slots.intersection(&self.asked_late));
         let given_up = Runs::from_iter(asked_twice.intersection(&self.slots));
         given_up.iter().for_each(|run| self.slots.remove(run.clone()));
@@ -144,5 +157,16 @@ mod tests {
         assert_eq!(holes.note_asked_late(Runs::from([12..=15])), Runs::new());
         assert_eq!(holes.note_asked_late(Runs::from([12..=16])), Runs::from([14..=15]));
         assert_eq!(fill(&mut holes, 16), ["range 0", "range 1", "block"]);
+    }
+
+    #[test]
+    fn only_the_newest_holes_wait_for_a_silent_peer() {
+        let slots = Runs::from_iter((0..=MOST_UNSURE_RUNS as u64).map(|it| 2 * it..=2 * it));
+        let mut holes = Holes { slots, ..Holes::default() };
+        let given_up = [(); 3].map(|()| {
+            holes.note_unsure(0..=u64::MAX - 1);
+            holes.note_asked_late(holes.slots().clone())
+        });
+        assert_eq!(given_up, [Runs::new(), Runs::from([0..=0]), Runs::new()]);
     }
 }

@@ -1,10 +1,11 @@
 //! The follower of `keelway follow`, which has no root to keep its list short.
 //!
 //! It raises its lowest slot as the list fills. The slots without a block that it passes are holes:
-//! it asks `History` about those until they have left the window, and only then gives them up.
+//! it asks `History` about those until they have left the window and every peer has answered, and only then gives them up.
 
 mod holes;
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream};
@@ -37,6 +38,8 @@ pub struct RootlessFollower {
 
 enum Answer {
     Block(Box<FetchedBlock>),
+    /// A peer that may have blocks of these slots was out of reach.
+    Unsure(RangeInclusive<u64>),
     /// A ready node has been asked about these slots after they had left its window.
     AskedLate(Runs),
     Failure(Error),
@@ -68,6 +71,7 @@ impl RootlessFollower {
                     let events = self.holes.fill(*block);
                     break FollowBatch { events, ..FollowBatch::default() };
                 }
+                Some(Answer::Unsure(slots)) => self.holes.note_unsure(slots),
                 Some(Answer::AskedLate(slots)) => {
                     let slots = self.holes.note_asked_late(slots);
                     self.give_up("slots without a block", &slots);
@@ -129,7 +133,10 @@ fn round(client: Client, slots: Runs) -> BoxStream<'static, Answer> {
         let items = stream::iter(requests).flat_map(move |it| history(client.clone(), it));
         let blocks = items.filter_map(async |item| match item {
             Ok(HistoryItem::Block(block)) => Some(Answer::Block(block.into())),
-            Ok(HistoryItem::Gap(_)) => None,
+            Ok(HistoryItem::Gap(gap)) => {
+                let is_unsure = gap.unreachable_peers > 0 && gap.first_slot <= gap.last_slot;
+                is_unsure.then_some(Answer::Unsure(gap.first_slot..=gap.last_slot))
+            }
             Err(error) => Some(Answer::Failure(error)),
         });
         let mut late = slots;

@@ -49,6 +49,8 @@ struct Plain {
     missing: Option<(RangeInclusive<u64>, Option<Root>)>,
     /// The call asks about slot `u64::MAX`, which no `Range` holds. The chain never passes it, so it is a gap.
     owes_last_of_all: bool,
+    /// The first and last slot of a call with `again`, which are a gap at its end if a peer was out of reach.
+    doubted_span: Option<RangeInclusive<u64>>,
     /// The spares that the call could not ask.
     absent_spares: u32,
     /// The last blocks given. One that is listed by one id and named by its other is fetched twice.
@@ -93,6 +95,7 @@ impl History {
                 false => history::History::again(store, &runs),
             };
             let owes_last_of_all = last_slot == u64::MAX && again.is_empty();
+            let doubted_span = runs.first().zip(runs.last()).filter(|_| !skip_last_round);
             let absent_spares = node.cluster.directory().map_or(0, Directory::absent_spares);
             Plain {
                 node: node.clone(),
@@ -100,6 +103,7 @@ impl History {
                 proofs,
                 missing: None,
                 owes_last_of_all,
+                doubted_span: doubted_span.map(|(first, last)| first..=last),
                 absent_spares,
                 given: VecDeque::new(),
             }
@@ -164,7 +168,12 @@ impl Plain {
             }
             Some(Step::Missing { slots, id }) => (slots.start..=slots.end - 1, id),
             None if take(&mut self.owes_last_of_all) => (u64::MAX..=u64::MAX, None),
-            None => return Ok(None),
+            None => match self.doubted_span.take() {
+                Some(span) if self.steps.unreachable() > 0 || self.absent_spares > 0 => {
+                    (span, None)
+                }
+                _ => return Ok(None),
+            },
         };
         Ok(Some(HistoryItem::Gap(self.first_gap_of(slots, id))))
     }

@@ -30,6 +30,8 @@ pub struct Layers {
     rotation_end: Option<u64>,
     /// The same without the note of an earlier end.
     others_begin: Option<u64>,
+    /// The host has set a tip in this run.
+    pub has_new_tip: bool,
     pub notes: ChainNotes,
     /// As the start has read them.
     pub notes_at_start: ChainNotes,
@@ -75,6 +77,7 @@ impl Layers {
             rotation: Rotation::new(&settings.rotation).map(Arc::new),
             rotation_end: None,
             others_begin: None,
+            has_new_tip: false,
             notes_at_start: notes.clone(),
             notes,
             set_timing,
@@ -101,8 +104,10 @@ impl Layers {
     /// Notes the rotation's end once the `tip` has reached it. Returns whether that changes the leaders.
     ///
     /// If the other leaders are all still to come, those that began earlier were a mistake and have been corrected.
-    pub fn note_rotation_end(&mut self, tip: u64) -> bool {
-        let was_mistaken = self.others_begin > Some(tip) && self.rotation_end <= Some(tip);
+    /// A stored tip can't show that, since the chain may have passed the leaders that were deleted.
+    pub fn note_rotation_end(&mut self, tip: u64, is_tip_new: bool) -> bool {
+        let was_mistaken =
+            is_tip_new && self.others_begin > Some(tip) && self.rotation_end <= Some(tip);
         let is_noted = self.notes.rotation_end == self.rotation_end;
         self.notes.rotation_end =
             self.rotation_end.filter(|&end| !was_mistaken && (is_noted || end <= tip));

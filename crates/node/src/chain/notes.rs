@@ -43,9 +43,12 @@ impl ChainNotes {
         let steps = core.tip.lock().timing().steps(Parameter::Proposers);
         let seats = steps.into_iter().map(|(from_slot, seats)| SeatChange { from_slot, seats });
         let seats = Some(Vec::from_iter(seats)).filter(|it| *it != [SeatChange::default()]);
+        // This is read before the tip, which may be the stored one until then.
+        let has_new_tip = core.layers.lock().has_new_tip;
+        let is_tip_new = has_new_tip || core.tip.lock().host().tip.is_none();
         let (tip, mut layers) = (core.window().tip, core.layers.lock());
         // A start may not have read every schedule file yet.
-        if core.has_read_schedules.initialized() && layers.note_rotation_end(tip) {
+        if core.has_read_schedules.initialized() && layers.note_rotation_end(tip, is_tip_new) {
             core.apply_leaders(&mut layers);
         }
         Self { seats: seats.unwrap_or_default(), ..layers.notes }

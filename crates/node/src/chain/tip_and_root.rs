@@ -71,6 +71,7 @@ impl NodeHandle {
         tip.set_source(source);
         let has_changed = tip.host() != before;
         drop(tip);
+        self.core.layers.lock().has_new_tip = true;
         if has_changed {
             self.core.cover_window();
             self.core.tick_soon();

@@ -306,7 +306,8 @@ async fn a_rotation_neither_follows_a_schedule_nor_fills_the_place_of_a_deleted_
     wait_for(&node, |_| rig.settings.data_dir.join("rotation-end").exists());
     node.stop().unwrap();
     std::fs::remove_file(&files[0]).unwrap();
-    let node = rig.start();
+    // The rig's own tip would be in the deleted file, which is the sign of a corrected schedule.
+    let node = keelway_node::Node::start(rig.settings.clone()).unwrap();
     node.set_tip(Some(2 * TIP + 500));
     wait_for(&node, |status| status.ready);
     assert!(node.fetch_block(TIP, block.id()).await.unwrap().pieces.concat() == block.bytes);
@@ -317,6 +318,32 @@ async fn a_rotation_neither_follows_a_schedule_nor_fills_the_place_of_a_deleted_
     let node = rig.start();
     node.set_tip(Some(2 * TIP + 500));
     assert!(node.status().schedule.unwrap().slots_left > 2 * TIP);
+}
+
+/// Bug 13951.
+#[test]
+fn a_stored_tip_does_not_bring_back_a_rotation_whose_successors_file_is_deleted() {
+    let mut rig = Rig::new(1);
+    rig.settings.rotation = vec![Keypair::from_seed([2; 32]).public().to_string().parse().unwrap()];
+    rig.settings.tip = keelway_node::settings::TipSource::Host;
+    let (note, file) =
+        (rig.settings.data_dir.join("rotation-end"), rig.settings.schedule[0].join("0.json"));
+    let lead_from = |first| {
+        Schedule::from_leaders((first..first + TIP).map(|slot| (slot, rig.leader.public())))
+    };
+    lead_from(TIP).write_file(&file).unwrap();
+    let node = rig.start();
+    node.set_tip(Some(TIP));
+    node.set_root(Some(TIP - 1)).unwrap();
+    wait_for(&node, |_| note.exists());
+    node.stop().unwrap();
+
+    lead_from(2 * TIP).write_file(&file).unwrap();
+    let node = keelway_node::Node::start(rig.settings.clone()).unwrap();
+    // The node looks at its notes twice a second.
+    let status = wait_for(&node, |it| it.uptime_ms > 1500);
+    assert_eq!(status.window.unwrap().tip, TIP);
+    assert!(note.exists() && status.schedule.unwrap().slots_left == 0);
 }
 
 /// Bug 13502.

@@ -79,3 +79,16 @@ impl Protocol {
         Some((protocol, name.split('/').nth(1)?.parse().ok()?))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// 0.7.0 knows no other name for a greeting.
+    #[test]
+    fn the_greetings_version_2_is_still_offered_after_the_newer_ones() {
+        let names = Protocol::Greeting.names(PROTOCOL_VERSIONS, 7);
+        assert_eq!(names.last().unwrap(), b"keelway/2/chain/7/postscript/greeting");
+        assert_eq!(Protocol::parse(names.last().unwrap()), Some((Protocol::Greeting, 2)));
+    }
+}

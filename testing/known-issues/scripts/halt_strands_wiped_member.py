@@ -3,10 +3,11 @@ Their clocks are moved, so that nothing waits that long.
 
 Exit 1 unless the wiped one builds on the last block, and then follows and lists the whole chain.
   hours=N (the halt's length)    control=1 (it lasts 7 hours)
+  late=1 (the other one leads, and the disk is lost after that)
 """
 
 from rigs.basics import CONTROL, opt, until, within
-from rigs.cluster import Consumer, Net, light, main
+from rigs.cluster import Consumer, Net, Node, light, main
 from rigs.overrides import run_as, shift
 from rigs.readers import Reader
 
@@ -20,10 +21,8 @@ async def case(net: Net) -> bool:
         run_as(node, clock=True)
     (block := net.folder / "block").write_text("bytes")
 
-    async def lead() -> list[dict[str, object]]:
-        _, led, said = await wiped.command(
-            "submit", block, "--next", "--identity", key, patience=30
-        )
+    async def lead(node: Node = wiped) -> list[dict[str, object]]:
+        _, led, said = await node.command("submit", block, "--next", "--identity", key, patience=30)
         net.say(led, said)
         return led
 
@@ -33,10 +32,17 @@ async def case(net: Net) -> bool:
     for node in nodes:
         await node.stop()
         shift(node, 3600 * (7 if CONTROL else opt("hours", 8)))
-    wiped.wipe()
+    is_late = opt("late", 0)
+    if not is_late:
+        wiped.wipe()
     await net.start(nodes)
-    if not (led := await lead()):
+    if not (led := await lead(holder if is_late else wiped)):
         return True
+    if is_late:
+        for node in nodes:
+            await node.stop()
+        wiped.wipe()
+        await net.start(nodes)
     slots = [it["slot"] for it in chain + led]
     head = f"{slots[-1]}:{led[0]['id']}"
     code, lines, _ = await wiped.command("history", 0, slots[-1], "--chain", head)

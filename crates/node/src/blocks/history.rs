@@ -405,6 +405,19 @@ impl Sources for LogAndPeers {
         }))
     }
 
+    async fn list_peer_in_any_epoch(
+        &self,
+        peer: PublicKey,
+        slots: Range<u64>,
+        patience: Duration,
+    ) -> Result<Result<Listing, Miss>, Refusal> {
+        self.node.cluster.list_blocks(peer, vec![slots], patience).await.map_err(fetch::cannot_ask)
+    }
+
+    fn note_halt(&self, slot: u64) {
+        self.node.core.cover_halt(slot);
+    }
+
     fn fetch_ahead(&self, block: BlockName, plan: Plan) {
         let leader = self.leader(block.0);
         let begun = leader.and_then(|leader| self.node.cluster.fetch_ahead(block, leader, plan));

@@ -23,7 +23,7 @@ pub struct Layers {
     pub unfiled: Schedule,
     /// From the setting `rotation`. Any other source wins.
     pub rotated: Schedule,
-    /// The same around the last block before a halt, once the tip has left those epochs behind.
+    /// The same around the last block before each halt, once the tip has left those epochs behind.
     pub rotated_at_halt: Schedule,
     rotation: Option<Arc<Rotation>>,
     /// Where the other sources end that rotation, as of [`Self::find_rotation_end`].

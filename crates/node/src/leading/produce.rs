@@ -16,6 +16,8 @@ use crate::handle::ApiBackend;
 
 /// The rotation is known for hours ahead, so this is soon enough unless the tip jumps.
 const ROTATION_GAP: Duration = Duration::from_millis(500);
+/// For the leaders around halts. A liar can name any slot, so none that a run has kept makes way.
+const MOST_HALT_BYTES: usize = 4 << 20;
 
 /// Gives the node the leaders of the setting `rotation`. The future keeps them around the tip.
 pub fn start_rotation(core: Arc<Core>) -> impl Future<Output = ()> {
@@ -43,13 +45,15 @@ impl Core {
 
     /// Works out the leaders around the last block before a halt, so that it can still be fetched and checked.
     pub fn cover_halt(&self, slot: u64) {
+        let is_due =
+            |kept: &Schedule| kept.leader(slot).is_none() && kept.bytes() < MOST_HALT_BYTES;
         if self.schedule().leader(slot).is_none()
-            && self.layers.lock().rotated_at_halt.leader(slot).is_none()
+            && is_due(&self.layers.lock().rotated_at_halt)
             && let Some(rotation) = Rotation::new(&self.settings.rotation)
             && let Some(leaders) = rotation.around(slot, &Schedule::default())
         {
             let mut layers = self.layers.lock();
-            layers.rotated_at_halt = leaders;
+            layers.rotated_at_halt = layers.rotated_at_halt.corrected_by(&leaders);
             self.apply_leaders(&mut layers);
         }
     }

@@ -52,6 +52,7 @@ pub async fn find_far_parent<S: Sources>(
         while let Some(list) = lists.next().await {
             match list? {
                 (peer, Listed::In(slot)) => {
+                    store.note_halt(slot);
                     let scope = Scope::Holders(peer.into_iter().collect());
                     let (plan, mut report) =
                         (Plan { scope, limit: Limit::Listed }, Report::default());
@@ -79,7 +80,7 @@ async fn list_down<S: Sources>(
         let Some(run) = runs.pop() else { return Ok((peer, Listed::Nowhere)) };
         let page = match peer {
             _ if store.now() >= until => break,
-            Some(peer) => store.list_peer(peer, vec![run.clone()], FIRST_PATIENCE).await?,
+            Some(peer) => store.list_peer_in_any_epoch(peer, run.clone(), FIRST_PATIENCE).await?,
             None => Ok(store.list_log(run.clone()).await?),
         };
         let Ok(page) = page else { break };

@@ -59,6 +59,8 @@ pub struct History<S: Sources> {
     pub(super) far_links: Option<FarLinks>,
     /// The slots that the log knows as far parents, but that have turned out to stand for earlier ones.
     pub(super) stand_ins: SlotSet,
+    /// After a halt, nothing is forgotten below this slot, so that every seat has had time for a block.
+    resuming_until: u64,
     is_done: bool,
 }
 
@@ -82,6 +84,7 @@ impl<S: Sources> History<S> {
             overdue: BTreeSet::new(),
             waiting: None,
             far_links: None,
+            resuming_until: 0,
             stand_ins: SlotSet::default(),
             is_done: slots.is_empty(),
             store,
@@ -221,6 +224,14 @@ impl<S: Sources> History<S> {
             self.give(name.0, Step::Block(block));
         }
         self.ancestry.note_block(Block::new(name.0, &name.1), None);
+        if self
+            .later_blocks
+            .last()
+            .is_some_and(|it| name.0.saturating_sub(it) >= FURTHEST_PARENT_SLOTS)
+        {
+            let slots = MOST_ROUNDS_AWAITED * self.later_blocks.seats.at(name.0);
+            self.resuming_until = name.0.saturating_add(slots);
+        }
         self.later_blocks.insert(name.0, |slot| self.store.leader(slot));
         self.forget_under(name.0).await
     }
@@ -354,7 +365,7 @@ impl<S: Sources> History<S> {
     /// skipped. The empty ones of a seat that has had no block since are gaps.
     async fn forget_under(&mut self, slot: u64) -> Result<(), S::Error> {
         let floor = slot.min(self.slots.end).saturating_sub(FURTHEST_PARENT_SLOTS);
-        if floor > self.ancestry.floor() {
+        if floor > self.ancestry.floor() && slot >= self.resuming_until {
             let floor = floor.min(self.skipped_below(self.later_blocks.seats.of(slot)));
             let unshown = Vec::from_iter(self.unshown_holes(floor));
             if let Some(hole) = unshown.first().filter(|_| self.doubts_contact()) {

@@ -99,6 +99,17 @@ pub trait Sources {
         slots: Vec<Range<u64>>,
         patience: Duration,
     ) -> impl Future<Output = Result<Result<Listing, Miss>, Self::Error>> + Send;
+    /// The same for one run, with the blocks of slots that have no [leader](Self::leader) too.
+    fn list_peer_in_any_epoch(
+        &self,
+        peer: PublicKey,
+        slots: Range<u64>,
+        patience: Duration,
+    ) -> impl Future<Output = Result<Result<Listing, Miss>, Self::Error>> + Send {
+        self.list_peer(peer, vec![slots], patience)
+    }
+    /// The last block before a halt may be in this slot, so its leader is needed however old it is.
+    fn note_halt(&self, _slot: u64) {}
     /// See [`Transfers::is_overloaded`](crate::Transfers::is_overloaded).
     fn is_overloaded(&self) -> bool {
         false

@@ -1,6 +1,7 @@
 //! Links across a halt, whose offset stands for an earlier slot. Bug 12007.
 
 use keelway_transfer::history::{FarParent, find_far_parent};
+use keelway_types::Seats;
 
 use crate::rig::{Blocks, Cluster, Peer, chain, given, missing, name, part};
 
@@ -27,6 +28,14 @@ async fn a_halt_of_any_length_is_no_gap() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_halt_is_no_gap_in_the_seats_that_go_on_after_the_first() {
+    let blocks = halted(100_000);
+    let mut cluster = Cluster::new(blocks.clone(), []);
+    cluster.seats = Seats::ONE.then(0, 4);
+    assert_eq!(cluster.history(LAST - 5..100_020).await, given(&blocks, LAST - 5..100_020));
 }
 
 #[tokio::test]

@@ -8,6 +8,6 @@ A model testing [the new rule](../evidence.md) found it. That rule caused it, wh
 
 **Cause.** A node drops a block from its list only on a new record or a trim, and damage leaves neither.
 
-**What to try.** Look at the newest blocks again whenever a read fails, and name the one before.
+**What to try.** Look at the newest blocks again whenever a read fails, and name the one before. That has a price: if another member with a sound copy is down just then, the wiped one builds past a confirmed block, where now it waits. So the holder should name the earlier block only once every member has said that it has no copy.
 
 **Test.** `damaged_newest_block_stops_leading.py`.

@@ -37,6 +37,19 @@ const PAID_BURST: Duration = Duration::from_millis(38);
 const MOST_LIVE_SHARE: usize = 1 << 20;
 /// The backlog is looked at again when this much more may be released.
 const LEAST_RELEASE: Duration = Duration::from_millis(1);
+/// A consumer that reads faster than this gains on the usual [`Pace`].
+const USUAL_BYTES_PER_US: usize = 600;
+/// An earlier look at the consumers was for another backlog.
+const LONGEST_LOOK: Duration = Duration::from_millis(10);
+
+/// What the last look at the slowest consumer showed.
+#[derive(Default)]
+pub(super) struct SlowestConsumer {
+    /// The first event that it had not read, and the monotonic time.
+    last_look: Option<(u64, Duration)>,
+    /// What the next commit may release beyond the pace.
+    credit_bytes: usize,
+}
 
 impl Sequencer {
     /// Limits the backlog's rate from now on, to the usual pace or to this one if it is higher. A replay has no use for that.
@@ -46,10 +59,24 @@ impl Sequencer {
     }
 
     /// Says that no consumer has more than so many events left to read, which may let the backlog go sooner.
+    ///
+    /// What is released now reaches consumers only after a sync, which is also about how far apart the looks are.
+    /// So what the slowest one has gained on the pace since the last look, it is taken to gain again meanwhile.
+    /// Otherwise it would get one burst for two syncs.
     pub fn note_unread_events(&mut self, events: u64, now: Duration) {
-        let bytes =
-            events.min(u32::MAX.into()) as usize * (self.largest_range_bytes + self.event_cost());
-        self.pace.iter_mut().for_each(|pace| pace.note_left(bytes, now));
+        let event_bytes = self.largest_range_bytes + self.event_cost();
+        let bytes_of = |events: u64| events.min(u32::MAX.into()) as usize * event_bytes;
+        let unread_from = self.next_seq().saturating_sub(events);
+        let last_look = self.consumer.last_look.replace((unread_from, now));
+        let gained_bytes = last_look.map_or(0, |(from, then)| {
+            let elapsed = now.saturating_sub(then);
+            let paced_bytes = elapsed.as_micros() as usize * USUAL_BYTES_PER_US;
+            let gained = bytes_of(unread_from.saturating_sub(from)).saturating_sub(paced_bytes);
+            if elapsed <= LONGEST_LOOK { gained } else { 0 }
+        });
+        self.consumer.credit_bytes = gained_bytes.saturating_sub(bytes_of(events));
+        let left_bytes = bytes_of(events).saturating_sub(gained_bytes);
+        self.pace.iter_mut().for_each(|pace| pace.note_left(left_bytes, now));
     }
 
     /// Settles, and releases a fair share of the backlog. Call it before each commit.
@@ -58,17 +85,19 @@ impl Sequencer {
         self.settle(now, store);
         self.free_closing_sets();
         self.log_queued_gaps(&mut Turn { now, store });
+        let mut credit_bytes = std::mem::take(&mut self.consumer.credit_bytes);
         for _ in 0..TURNS_PER_COMMIT {
             let next = self.next_turn(now.monotonic).filter(|&(due, _)| due <= now.monotonic);
             let Some((_, slot)) = next else { break };
             self.backlog.pop_of(slot);
             let turn = &mut Turn { now, store };
             let closing_cost = self.go_on_closing(slot, EVENTS_PER_TURN, turn);
-            let (cost, data_bytes) = self.release(slot, |count, _| count < EVENTS_PER_TURN, turn);
+            let (cost, data_cost) = self.release(slot, |count, _| count < EVENTS_PER_TURN, turn);
             let cost = cost + closing_cost;
-            self.event_pace.charge(cost - data_bytes, now.monotonic);
+            self.event_pace.charge(cost - data_cost, now.monotonic);
             self.backlog.note_turn(slot, cost);
-            self.charge_pace(cost, now.monotonic);
+            self.charge_pace(cost.saturating_sub(credit_bytes), now.monotonic);
+            credit_bytes = credit_bytes.saturating_sub(cost);
             self.live_share = (self.live_share + cost).min(MOST_LIVE_SHARE);
         }
     }
@@ -146,14 +175,15 @@ impl Sequencer {
     }
 
     /// Releases ranges while `may_go`, given how many went and the next one's start, unless the slot
-    /// is waiting for its turn. Returns their cost, and their bytes, which are part of it. Nothing of the slot may be unsettled.
+    /// is waiting for its turn. Returns their cost, and the part of it that a fast consumer makes up for.
+    /// Nothing of the slot may be unsettled.
     fn release(
         &mut self,
         slot: u64,
         may_go: impl Fn(usize, u32) -> bool,
         turn: &mut Turn<'_>,
     ) -> (usize, usize) {
-        let (mut cost, mut data_bytes) = (0, 0);
+        let (mut cost, mut data_cost) = (0, 0);
         let (mut last_set, mut last_read) = (None::<Position>, None::<Position>);
         if self.backlog.cost_of(slot) > 0 || self.awaits_evidence(slot) || self.is_in_doubt(slot) {
             return (0, 0);
@@ -184,11 +214,12 @@ impl Sequencer {
                     }
                     cost +=
                         least.max(bytes as usize + least.min(READ_BYTES) / 2) + self.event_cost();
-                    data_bytes += bytes as usize;
+                    data_cost += bytes as usize;
                     self.largest_range_bytes = self.largest_range_bytes.max(bytes as usize);
                     // Consumers are behind, so it may have left memory by the time that they get to it.
                     if is_apart && !is_read && self.is_into_burst(turn.now.monotonic) {
-                        cost += READ_BYTES.min(bytes as usize) / 2;
+                        let risk = READ_BYTES.min(bytes as usize) / 2;
+                        (cost, data_cost) = (cost + risk, data_cost + risk);
                     }
                     self.emit(event, Bytes::new(), turn);
                 }
@@ -203,7 +234,7 @@ impl Sequencer {
             }
         }
         self.backlog.charge(slot, cost);
-        (cost, data_bytes)
+        (cost, data_cost)
     }
 
     /// What a `drop` or a `conflict` is charged. No packet pays for these, so they may take only

@@ -145,6 +145,7 @@ pub struct Sequencer {
     event_pace: Pace,
     /// In this run.
     largest_range_bytes: usize,
+    consumer: deliver::SlowestConsumer,
     /// What the backlog has lately released, less the live ranges that were charged against that.
     live_share: usize,
     closing: BTreeMap<u64, close::Drops>,

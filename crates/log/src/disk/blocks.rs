@@ -70,7 +70,10 @@ impl Blocks {
     /// Becomes enough blocks for `len` bytes, with any contents, in the same memory if it is enough.
     pub(crate) fn reuse_for(&mut self, len: usize) {
         let len = len.next_multiple_of(BLOCK_BYTES);
-        if len > self.capacity() {
+        if len > self.capacity().max(2 * HUGE_PAGE_BYTES) {
+            // Small pages would take a thousand faults or more, while the commit waits.
+            *self = Self::of_huge_page(len).swap_remove(0);
+        } else if len > self.capacity() {
             let capacity = len.next_power_of_two();
             *self = match (capacity >= MAPPED_FROM_BYTES).then(|| MmapMut::map_anon(capacity)) {
                 Some(Ok(map)) => {

@@ -1,5 +1,7 @@
 //! Takes a stream's batches together during a burst, so that the printer can hash their ranges side by side.
 
+use std::io::{self, Write};
+
 use futures_util::FutureExt;
 use keelway_client::Error;
 use keelway_client::proto::MOST_LANES;
@@ -7,9 +9,9 @@ use keelway_client::proto::MOST_LANES;
 /// A node's batch has at most four ranges of the usual size. One with fewer is the last that it had.
 const EVENTS_IN_FULL_BATCH: usize = 3;
 
-/// Several bursts' worth. The system's default is 128 KiB.
+/// More than the printer may have queued. The system's default is 128 KiB.
 #[cfg(target_env = "gnu")]
-const KEPT_HEAP_BYTES: libc::c_int = 16 << 20;
+const KEPT_HEAP_BYTES: libc::c_int = 32 << 20;
 
 /// Has the allocator keep what one burst frees for the next. Fresh pages cost as much as reading the socket.
 #[cfg_attr(target_env = "gnu", expect(unsafe_code, reason = "no library has this call"))]
@@ -18,6 +20,27 @@ pub fn keep_freed_memory() {
     for threshold in [libc::M_TRIM_THRESHOLD, libc::M_MMAP_THRESHOLD] {
         // SAFETY: it takes only numbers.
         unsafe { libc::mallopt(threshold, KEPT_HEAP_BYTES) };
+    }
+}
+
+/// Standard output, which is written only at a flush. So a kill leaves a whole last line, whose cursor can be used.
+#[derive(Default)]
+pub struct Lines(Vec<u8>);
+
+impl Write for Lines {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let mut out = io::stdout().lock();
+        out.write_all(&self.0)?;
+        self.0.clear();
+        out.flush()
     }
 }
 

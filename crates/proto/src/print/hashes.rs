@@ -4,20 +4,16 @@
 //! lanes. A block's hash can't be split, so a second thread keeps that, and only the block's line waits for it.
 
 use std::collections::HashMap;
-use std::sync::{Arc, mpsc};
-use std::thread;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
+use super::helper::Helper;
 use crate::Range;
 
 /// The most ranges that are hashed side by side.
 pub const MOST_LANES: usize = 16;
-/// About 2 MB. A longer queue would only take memory, since the block's line waits for all of it.
-const MOST_QUEUED_RANGES: usize = 64;
-
-type Job = Box<dyn FnOnce() + Send>;
 
 /// The hash of each of these.
 pub(super) fn of_each(bodies: &[&[u8]]) -> Vec<[u8; 32]> {
@@ -38,10 +34,19 @@ pub(super) fn of_each(bodies: &[&[u8]]) -> Vec<[u8; 32]> {
 /// The hashes of the blocks that are under way.
 #[derive(Default)]
 pub(super) struct BlockHashes {
-    /// For each open slot seen from index 0: the next index, and the hash so far. Each queued job has a clone of that.
-    open_slots: HashMap<u64, (u32, Arc<Mutex<Sha256>>)>,
-    /// The second thread's queue, from the first burst on.
-    jobs: Option<mpsc::SyncSender<Job>>,
+    /// For each open slot seen from index 0: the next index, and the hash so far.
+    open_slots: HashMap<u64, (u32, BlockHash)>,
+    helper: Helper,
+}
+
+/// Each queued job has a clone of it.
+#[derive(Default)]
+pub(super) struct BlockHash(Arc<Mutex<Sha256>>);
+
+impl BlockHash {
+    pub fn is_up_to_date(&mut self) -> bool {
+        Arc::get_mut(&mut self.0).is_some()
+    }
 }
 
 impl BlockHashes {
@@ -50,43 +55,31 @@ impl BlockHashes {
         if next_index != range.start {
             return;
         }
-        match Arc::get_mut(&mut hash).filter(|_| !is_burst) {
+        match Arc::get_mut(&mut hash.0).filter(|_| !is_burst) {
             Some(idle) => idle.get_mut().update(&range.data),
             None => {
-                let (hash, data) = (hash.clone(), range.data.clone());
-                self.queue(Box::new(move || hash.lock().update(data)));
+                let (hash, data) = (hash.0.clone(), range.data.clone());
+                self.helper.queue(Box::new(move || hash.lock().update(data)));
             }
         }
         self.open_slots.insert(range.slot, (range.end, hash));
     }
 
-    /// The hash of the slot's ranges, if all of them were added.
-    pub fn end(&mut self, slot: u64) -> Option<[u8; 32]> {
-        let (_, mut hash) = self.open_slots.remove(&slot)?;
-        if Arc::get_mut(&mut hash).is_none() {
-            let (hang_up, hung_up) = mpsc::channel::<()>();
-            self.queue(Box::new(|| drop(hang_up)));
-            _ = hung_up.recv();
-        }
-        Some(hash.lock().finalize_reset().into())
+    /// Ends the slot, and returns its hash if all of its ranges were added.
+    pub fn end(&mut self, slot: u64) -> Option<BlockHash> {
+        Some(self.open_slots.remove(&slot)?.1)
     }
 
-    pub fn forget(&mut self, slot: u64) {
-        self.open_slots.remove(&slot);
+    /// Waits until the hash has had all its ranges.
+    pub fn finish(&mut self, mut hash: BlockHash) -> [u8; 32] {
+        if !hash.is_up_to_date() {
+            self.helper.wait();
+        }
+        hash.0.lock().finalize_reset().into()
     }
 
     pub fn forget_below(&mut self, slot: u64) {
         self.open_slots.retain(|&open, _| open >= slot);
-    }
-
-    /// If no thread can be started, the caller does the job.
-    fn queue(&mut self, job: Job) {
-        let jobs = self.jobs.get_or_insert_with(|| {
-            let (jobs, queued) = mpsc::sync_channel::<Job>(MOST_QUEUED_RANGES);
-            _ = thread::Builder::new().spawn(|| queued.into_iter().for_each(|job| job()));
-            jobs
-        });
-        jobs.send(job).unwrap_or_else(|mpsc::SendError(job)| job());
     }
 }
 
@@ -116,6 +109,7 @@ mod tests {
                 start % 100 < 30,
             );
         }
-        assert_eq!(hashes.end(0), Some(whole.finalize().into()));
+        let hash = hashes.end(0).unwrap();
+        assert_eq!(hashes.finish(hash), <[u8; 32]>::from(whole.finalize()));
     }
 }

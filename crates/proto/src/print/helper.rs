@@ -1,31 +1,63 @@
 //! A second thread for the printer, which works through a queue on another core.
 
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::thread;
+
+use placement::Placement;
 
 /// About 16 MB of usual ranges, by which the ranges' lines may get ahead of their block's hash.
 const MOST_QUEUED_JOBS: usize = 512;
+/// With more, the helper is what the printer will wait for, and it takes no work from the printer.
+const MOST_JOBS_PUT_OFF: usize = MOST_QUEUED_JOBS / 4 * 3;
 
 type Job = Box<dyn FnOnce() + Send>;
 
 /// Its thread starts with the first job.
 #[derive(Default)]
-pub(super) struct Helper(Option<(mpsc::SyncSender<Job>, placement::Placement)>);
+pub(super) struct Helper(Option<Started>);
+
+struct Started {
+    jobs: mpsc::SyncSender<Job>,
+    /// Each is done before the next of the `jobs`.
+    offers: mpsc::SyncSender<Job>,
+    queued_jobs: Arc<AtomicUsize>,
+    placement: Placement,
+}
+
+impl Started {
+    fn new() -> Self {
+        let ((jobs, queued), (offers, offered)) =
+            (mpsc::sync_channel::<Job>(MOST_QUEUED_JOBS), mpsc::sync_channel::<Job>(1));
+        let (queued_jobs, (tell, told)) = (Arc::<AtomicUsize>::default(), mpsc::channel());
+        let count = queued_jobs.clone();
+        _ = thread::Builder::new().spawn(move || {
+            _ = tell.send(Placement::of_this_thread());
+            for job in queued {
+                offered.try_iter().chain([job]).for_each(|job| job());
+                count.fetch_sub(1, Relaxed);
+            }
+        });
+        Self { jobs, offers, queued_jobs, placement: told.recv().unwrap_or_default() }
+    }
+}
 
 impl Helper {
     /// If no thread can be started, the caller does the job.
     pub fn queue(&mut self, job: Job) {
-        let (jobs, placement) = self.0.get_or_insert_with(|| {
-            let (jobs, queued) = mpsc::sync_channel::<Job>(MOST_QUEUED_JOBS);
-            let (tell, told) = mpsc::channel();
-            _ = thread::Builder::new().spawn(move || {
-                _ = tell.send(placement::Placement::of_this_thread());
-                queued.into_iter().for_each(|job| job());
-            });
-            (jobs, told.recv().unwrap_or_default())
-        });
-        placement.keep_off_this_core();
-        jobs.send(job).unwrap_or_else(|mpsc::SendError(job)| job());
+        let started = self.0.get_or_insert_with(Started::new);
+        started.placement.keep_off_this_core();
+        started.queued_jobs.fetch_add(1, Relaxed);
+        started.jobs.send(job).unwrap_or_else(|mpsc::SendError(job)| job());
+    }
+
+    /// Offers work that goes ahead of the queue. It may never be done, so the caller must be able to do it too.
+    pub fn offer(&self, work: impl FnOnce() + Send + 'static) {
+        if let Some(started) = &self.0
+            && (1..MOST_JOBS_PUT_OFF).contains(&started.queued_jobs.load(Relaxed))
+        {
+            _ = started.offers.try_send(Box::new(work));
+        }
     }
 
     /// Returns once all queued jobs are done.

@@ -16,6 +16,19 @@ impl FollowPrinter {
 
     /// Writes one line for each event of a kind that this version knows, but none for `far_parent`.
     pub fn print(&mut self, batch: FollowBatch, out: &mut impl Write) -> io::Result<()> {
+        self.hold(batch, out)?;
+        self.print_held(out)
+    }
+
+    /// See [`Printer::print_held`].
+    #[doc(hidden)]
+    pub fn print_held(&mut self, out: &mut impl Write) -> io::Result<()> {
+        self.0.print_held(out)
+    }
+
+    /// See [`Printer::hold`].
+    #[doc(hidden)]
+    pub fn hold(&mut self, batch: FollowBatch, out: &mut impl Write) -> io::Result<()> {
         let mut events = Vec::new();
         for (kind, unlogged) in
             batch.events.into_iter().filter_map(|it| Some((it.kind?, it.unlogged)))
@@ -42,7 +55,7 @@ impl FollowPrinter {
             };
             events.push(Event { kind: Some(kind), ..Event::default() });
         }
-        self.0.print_all(&events, out)
+        self.0.hold(events, out)
     }
 
     /// Lets go of the begun slots below this one, since no event will end them.

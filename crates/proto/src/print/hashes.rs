@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,79 +18,98 @@ use crate::Range;
 
 /// The most ranges that are hashed side by side.
 pub const MOST_LANES: usize = 16;
+/// The helper ends a pass sooner than this, and waking from a sleep can take as long.
+const LONGEST_SPIN: Duration = Duration::from_micros(150);
 
-/// The hashes of some ranges. The printer works them out from the first on, as it needs them, and the
-/// helper from the last.
+/// The hashes of some ranges. The helper works them out, and the printer too once it needs one.
 pub(super) struct RangeHashes {
     lanes: usize,
     passes: Arc<[Pass]>,
+    given: usize,
 }
 
 /// Ranges that are hashed side by side.
 #[derive(Default)]
 struct Pass {
     bodies: Vec<Bytes>,
-    is_begun: AtomicBool,
+    is_taken: AtomicBool,
     hashes: OnceLock<Vec<[u8; 32]>>,
 }
 
 impl RangeHashes {
-    pub fn of(bodies: &[&Bytes], helper: &Helper) -> Self {
+    pub fn of(bodies: &[&Bytes], helper: Option<&Helper>) -> Self {
         let lanes = tape_sha256::lane_width().min(MOST_LANES);
         let pass = |bodies: &[&Bytes]| Pass {
             bodies: bodies.iter().copied().cloned().collect(),
             ..Pass::default()
         };
         let passes: Arc<[Pass]> = bodies.chunks(lanes).map(pass).collect();
-        if passes.len() > 1 {
+        if let Some(helper) = helper {
             // Weak, or an offer that is never taken would keep the ranges.
-            let passes = Arc::downgrade(&passes);
+            let offered = Arc::downgrade(&passes);
             helper.offer(move || {
-                let Some(passes) = passes.upgrade() else { return };
-                let free = passes.iter().rev().take_while(|pass| !pass.is_begun.load(Relaxed));
-                free.for_each(|pass| _ = pass.hashes(lanes));
+                offered.upgrade().iter().flat_map(|it| it.iter()).for_each(|it| it.try_hash(lanes));
             });
         }
-        Self { lanes, passes }
+        Self { lanes, passes, given: 0 }
     }
+}
 
-    pub fn get(&self, nth: usize) -> [u8; 32] {
-        self.passes[nth / self.lanes].hashes(self.lanes)[nth % self.lanes]
+impl Iterator for RangeHashes {
+    type Item = [u8; 32];
+
+    fn next(&mut self) -> Option<[u8; 32]> {
+        let nth = self.given;
+        self.given += 1;
+        let wanted = &self.passes.get(nth / self.lanes)?.hashes;
+        let is_lacking = || wanted.get().is_none();
+        let passes = self.passes[nth / self.lanes..].iter();
+        passes.take_while(|_| is_lacking()).for_each(|pass| pass.try_hash(self.lanes));
+        let since = is_lacking().then(Instant::now);
+        while is_lacking() && since.is_some_and(|it| it.elapsed() < LONGEST_SPIN) {
+            std::hint::spin_loop();
+        }
+        wanted.wait().get(nth % self.lanes).copied()
     }
 }
 
 impl Pass {
-    fn hashes(&self, lanes: usize) -> &[[u8; 32]] {
-        self.hashes.get_or_init(|| {
-            self.is_begun.store(true, Relaxed);
-            let bodies = Vec::from_iter(self.bodies.iter().map(|body| &body[..]));
-            // A pass takes as long as its longest body, however empty the other lanes are.
-            let lengths = bodies.iter().map(|body| body.len());
-            if 2 * lengths.clone().sum::<usize>() <= lanes * lengths.max().unwrap_or(0) {
-                return bodies.iter().map(|body| Sha256::digest(body).into()).collect();
-            }
-            let mut hashes = vec![[0; 32]; bodies.len()];
+    /// Does nothing if the other thread has taken it.
+    fn try_hash(&self, lanes: usize) {
+        if self.is_taken.swap(true, Relaxed) {
+            return;
+        }
+        let bodies = Vec::from_iter(self.bodies.iter().map(|body| &body[..]));
+        let mut hashes = vec![[0; 32]; bodies.len()];
+        // A pass takes as long as its longest body, however empty the other lanes are.
+        let lengths = bodies.iter().map(|body| body.len());
+        if 2 * lengths.clone().sum::<usize>() > lanes * lengths.max().unwrap_or(0) {
             tape_sha256::hash_many(&bodies, &mut hashes);
-            hashes
-        })
+        } else {
+            hashes.iter_mut().zip(bodies).for_each(|(hash, it)| *hash = Sha256::digest(it).into());
+        }
+        _ = self.hashes.set(hashes);
     }
 }
 
 /// The hashes of the blocks that are under way.
 #[derive(Default)]
 pub(super) struct BlockHashes {
-    /// For each open slot seen from index 0: the next index, and the hash so far.
-    open_slots: HashMap<u64, (u32, BlockHash)>,
+    /// For each open slot seen from index 0: the next index, and the hash so far. Each queued job has a clone of that.
+    open_slots: HashMap<u64, (u32, Arc<Mutex<Sha256>>)>,
     pub helper: Helper,
 }
 
-/// Each queued job has a clone of it.
-#[derive(Default)]
-pub(super) struct BlockHash(Arc<Mutex<Sha256>>);
+/// The hash of a block that has ended, which the helper may still be working on.
+pub(super) struct BlockHash(Arc<OnceLock<[u8; 32]>>);
 
 impl BlockHash {
-    pub fn is_up_to_date(&mut self) -> bool {
-        Arc::get_mut(&mut self.0).is_some()
+    pub fn try_finish(&self) -> Option<[u8; 32]> {
+        self.0.get().copied()
+    }
+
+    pub fn finish(&self) -> [u8; 32] {
+        *self.0.wait()
     }
 }
 
@@ -99,27 +119,31 @@ impl BlockHashes {
         if next_index != range.start {
             return;
         }
-        match Arc::get_mut(&mut hash.0).filter(|_| !is_burst) {
+        match Arc::get_mut(&mut hash).filter(|_| !is_burst) {
             Some(idle) => idle.get_mut().update(&range.data),
             None => {
-                let (hash, data) = (hash.0.clone(), range.data.clone());
+                let (hash, data) = (hash.clone(), range.data.clone());
                 self.helper.queue(Box::new(move || hash.lock().update(data)));
             }
         }
         self.open_slots.insert(range.slot, (range.end, hash));
     }
 
-    /// Ends the slot, and returns its hash if all of its ranges were added.
+    /// The hash of the slot's ranges, if all of them were added.
     pub fn end(&mut self, slot: u64) -> Option<BlockHash> {
-        Some(self.open_slots.remove(&slot)?.1)
+        let ((_, mut hash), result) = (self.open_slots.remove(&slot)?, Arc::new(OnceLock::new()));
+        let (is_idle, place) = (Arc::get_mut(&mut hash).is_some(), result.clone());
+        let finish = move || _ = place.set(hash.lock().finalize_reset().into());
+        if is_idle {
+            finish()
+        } else {
+            self.helper.queue(Box::new(finish))
+        }
+        Some(BlockHash(result))
     }
 
-    /// Waits until the hash has had all its ranges.
-    pub fn finish(&mut self, mut hash: BlockHash) -> [u8; 32] {
-        if !hash.is_up_to_date() {
-            self.helper.wait();
-        }
-        hash.0.lock().finalize_reset().into()
+    pub fn forget(&mut self, slot: u64) {
+        self.open_slots.remove(&slot);
     }
 
     pub fn forget_below(&mut self, slot: u64) {
@@ -138,8 +162,7 @@ mod tests {
             let bodies = Vec::from_iter((0..count).map(|nth| bytes.slice(nth * step..)));
             let singly =
                 Vec::from_iter(bodies.iter().map(|it| <[u8; 32]>::from(Sha256::digest(it))));
-            let hashes = RangeHashes::of(&Vec::from_iter(&bodies), &Helper::default());
-            assert_eq!(Vec::from_iter((0..count).map(|nth| hashes.get(nth))), singly);
+            assert_eq!(Vec::from_iter(RangeHashes::of(&Vec::from_iter(&bodies), None)), singly);
         }
     }
 
@@ -154,7 +177,6 @@ mod tests {
                 start % 100 < 30,
             );
         }
-        let hash = hashes.end(0).unwrap();
-        assert_eq!(hashes.finish(hash), <[u8; 32]>::from(whole.finalize()));
+        assert_eq!(hashes.end(0).map(|it| it.finish()), Some(whole.finalize().into()));
     }
 }

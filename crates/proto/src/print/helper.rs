@@ -6,10 +6,12 @@ use std::thread;
 
 use placement::Placement;
 
-/// About 16 MB of usual ranges, by which the ranges' lines may get ahead of their block's hash.
-const MOST_QUEUED_JOBS: usize = 512;
-/// With more, the helper is what the printer will wait for, and it takes no work from the printer.
-const MOST_JOBS_PUT_OFF: usize = MOST_QUEUED_JOBS / 4 * 3;
+/// About 24 MB of usual ranges, by which the ranges' lines may get ahead of their block's hash. The lines after
+/// the block's wait for all of that. With more in its queue, the helper takes no work from the printer.
+const MOST_JOBS_PUT_OFF: usize = 768;
+const MOST_QUEUED_JOBS: usize = MOST_JOBS_PUT_OFF + 64;
+/// For the events that are being printed, and the next ones.
+const MOST_OFFERS: usize = 2;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -28,7 +30,7 @@ struct Started {
 impl Started {
     fn new() -> Self {
         let ((jobs, queued), (offers, offered)) =
-            (mpsc::sync_channel::<Job>(MOST_QUEUED_JOBS), mpsc::sync_channel::<Job>(1));
+            (mpsc::sync_channel::<Job>(MOST_QUEUED_JOBS), mpsc::sync_channel::<Job>(MOST_OFFERS));
         let (queued_jobs, (tell, told)) = (Arc::<AtomicUsize>::default(), mpsc::channel());
         let count = queued_jobs.clone();
         _ = thread::Builder::new().spawn(move || {
@@ -58,13 +60,6 @@ impl Helper {
         {
             _ = started.offers.try_send(Box::new(work));
         }
-    }
-
-    /// Returns once all queued jobs are done.
-    pub fn wait(&mut self) {
-        let (hang_up, hung_up) = mpsc::channel::<()>();
-        self.queue(Box::new(|| drop(hang_up)));
-        _ = hung_up.recv();
     }
 }
 

@@ -47,6 +47,8 @@ const LONGEST_LOOK: Duration = Duration::from_millis(10);
 pub(super) struct SlowestConsumer {
     /// The first event that it had not read, and the monotonic time.
     last_look: Option<(u64, Duration)>,
+    /// How much more than the usual pace it has lately read from one look to the next.
+    gained_bytes: usize,
     /// What the next commit may release beyond the pace.
     credit_bytes: usize,
 }
@@ -72,8 +74,11 @@ impl Sequencer {
             let elapsed = now.saturating_sub(then);
             let paced_bytes = elapsed.as_micros() as usize * USUAL_BYTES_PER_US;
             let gained = bytes_of(unread_from.saturating_sub(from)).saturating_sub(paced_bytes);
+            // It gains less in a look for which it had too little to read.
+            let gained = gained.max(self.consumer.gained_bytes / 8 * 7);
             if elapsed <= LONGEST_LOOK { gained } else { 0 }
         });
+        self.consumer.gained_bytes = gained_bytes;
         self.consumer.credit_bytes = gained_bytes.saturating_sub(bytes_of(events));
         let left_bytes = bytes_of(events).saturating_sub(gained_bytes);
         self.pace.iter_mut().for_each(|pace| pace.note_left(left_bytes, now));

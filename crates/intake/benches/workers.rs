@@ -109,7 +109,7 @@ fn work(mut worker: Worker, shared: &Shared, traffic: &[Vec<u8>], next: &AtomicU
         let packets = batch.unwrap_or_default().iter();
         let packets = packets.map(|bytes| Packet { bytes, origin, received_unix: time });
         worker.step(&Vec::from_iter(packets), now, Load::Busy);
-        while worker.check_oldest(BATCH, batch.is_some(), now).packets == BATCH {}
+        while worker.check_parked(64, batch.is_some(), now) == 64 {}
         // Any worker plays the ledger, which only frees the reports.
         drop(shared.take_reports(usize::MAX, None));
         if shared.owner().next_deadline().is_none() && batch.is_none() {

@@ -52,6 +52,8 @@ impl Outcome {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
     outcomes: [u64; Outcome::COUNT],
+    /// Those that were turned away since no check could be spared for them.
+    pub unchecked: u64,
     /// Sets rebuilt and held against their root, whatever the verdict.
     pub recoveries: u64,
     /// Shapes tried in vain for sets that have only data.
@@ -98,6 +100,7 @@ impl IndexMut<Outcome> for Counters {
 impl AddAssign for Counters {
     fn add_assign(&mut self, other: Self) {
         other.outcomes().for_each(|(outcome, count)| self[outcome] += count);
+        self.unchecked += other.unchecked;
         self.recoveries += other.recoveries;
         self.failed_shape_tries += other.failed_shape_tries;
         self.other_chain_version = other.other_chain_version.or(self.other_chain_version);

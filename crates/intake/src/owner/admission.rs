@@ -2,7 +2,6 @@
 //!
 //! The host and repair wait for room before they bring fragments, so none of this applies to them.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelway_fragment::{CELL_BYTES, PublicKey, SetKey};
@@ -16,9 +15,6 @@ use super::{Owner, Released};
 use crate::shard::{Effect, Gate};
 use crate::{Origin, Outcome, Packet};
 
-/// So many of a slot's packets may fail their check after they were put aside, and one more for each of
-/// its sets. Full load's forgeries, spread over the window, give a slot 300 a second.
-const FEW_FORGED: u64 = 256;
 /// A leader's recent packets vouch only for its slots that have had a new fragment within this time.
 const ACCEPTED_LATELY: Duration = Duration::from_secs(2);
 /// A slot counts as sending for this long after it has opened a set.
@@ -159,18 +155,11 @@ impl Owner {
         self.aside.push_chunk(self.account(chunk.slot).cost_per_packet(), chunk);
     }
 
-    /// Whether a slot's packets are put aside when the unverified queue has no room for them:
-    /// its leader is sending now, and no forger has aimed at it.
-    pub(crate) fn is_likely_authentic(&self, slot: u64) -> bool {
-        let is_trusted = |it: &Slot| {
-            it.last_accepted + ACCEPTED_LATELY > self.sets.batch_ended
-                && it.forged_aside < FEW_FORGED + it.counts.rows.load(Relaxed) as u64
-        };
-        self.reports.queue.packets(slot).0 > 0 && self.sets.slots.get(&slot).is_some_and(is_trusted)
-    }
-
-    pub(crate) fn note_forged_aside(&mut self, slot: u64, packets: u64) {
-        self.sets.slots.entry(slot).and_modify(|it| it.forged_aside += packets);
+    /// Whether a slot's leader is sending now.
+    pub(crate) fn is_sending(&self, slot: u64) -> bool {
+        let has_accepted = |it: &Slot| it.last_accepted + ACCEPTED_LATELY > self.sets.batch_ended;
+        self.reports.queue.packets(slot).0 > 0
+            && self.sets.slots.get(&slot).is_some_and(has_accepted)
     }
 
     /// The monotonic time from which a worker should take packets that were put aside. It may be past.

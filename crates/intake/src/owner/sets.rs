@@ -55,8 +55,6 @@ pub(crate) struct Slot {
     pub(super) last_accepted: Duration,
     /// How many of its openings ended in a drop that has logged evidence, or may yet.
     pub(super) remnants: usize,
-    /// How many of its packets that were put aside have failed their check.
-    pub forged_aside: u64,
 }
 
 /// Incomplete sets.

@@ -5,18 +5,10 @@ use std::time::Duration;
 use keelway_fragment::PublicKey;
 
 use super::{BATCH, Packet, Worker};
-use crate::Outcome;
 use crate::owner::{Chunk, PACKETS_PER_CHUNK};
 
 /// A packet that has to wait, with its slot and who should have signed it.
 pub(super) type Deferred<'a> = ((u64, PublicKey), Packet<'a>);
-
-/// What came of some packets of one slot.
-pub(super) struct Tried {
-    /// How many of their sets were not open.
-    pub unverified: usize,
-    pub forged: usize,
-}
 
 impl Worker {
     /// Copies the packets for the owner. Those that fill whole chunks are copied before it is locked.
@@ -48,31 +40,11 @@ impl Worker {
     pub(super) fn take_aside(&mut self, now: Duration) -> bool {
         let (mut next, mut taken, mut unverified) = (self.shared.owner().take_aside(now), 0, 0);
         while let Some(chunk) = next {
-            unverified +=
-                self.try_slot((chunk.slot, chunk.leader), &chunk.packets(), now, false).unverified;
+            unverified += self.take_admitted(&chunk.packets(), |_| Some(chunk.leader), now, false);
             taken += PACKETS_PER_CHUNK;
             let goes_on = unverified < PACKETS_PER_CHUNK / 2 && taken < BATCH;
             next = goes_on.then(|| self.shared.owner().take_more_aside()).flatten();
         }
         taken > 0
-    }
-
-    /// Settles one slot's packets, and tells the owner of the forged ones.
-    pub(super) fn try_slot(
-        &mut self,
-        (slot, leader): (u64, PublicKey),
-        packets: &[Packet<'_>],
-        now: Duration,
-        may_wait: bool,
-    ) -> Tried {
-        let forged =
-            |it: &Self| it.counters[Outcome::BadSignature] + it.counters[Outcome::BadProof];
-        let before = forged(self);
-        let unverified = self.take_admitted(packets, |_| Some(leader), now, may_wait);
-        let forged = forged(self) - before;
-        if forged > 0 {
-            self.shared.owner().note_forged_aside(slot, forged);
-        }
-        Tried { unverified, forged: forged as usize }
     }
 }

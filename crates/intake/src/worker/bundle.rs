@@ -33,7 +33,18 @@ impl Arrival<'_> {
     }
 }
 
+/// What happens to packets that turn out to need a signature check.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Checking {
+    /// They are parked.
+    Later,
+    Now,
+    /// The same, and the unverified queue hears of a failure.
+    Trial,
+}
+
 pub(super) struct Bundle {
+    pub checking: Checking,
     /// `None` if the schedule does not cover its slot.
     pub leader: Option<PublicKey>,
     pub id: Id,
@@ -74,6 +85,7 @@ impl<'a> Batch<'a> {
     pub fn add(
         &mut self,
         (fragment, packet): (Fragment<'a>, &'a Packet<'a>),
+        checking: Checking,
         opened: &Opened,
         leader: impl FnOnce() -> Option<PublicKey>,
     ) {
@@ -93,6 +105,7 @@ impl<'a> Batch<'a> {
                     let (leader, first, last) = (leader(), place, place);
                     let shard = shard_of(fragment.key());
                     self.bundles.push(Bundle {
+                        checking,
                         leader,
                         id,
                         shard,
@@ -110,7 +123,7 @@ impl<'a> Batch<'a> {
         self.arrivals.push(Arrival { fragment, packet, bundle, next: place });
         let bundle = &mut self.bundles[usize::from(bundle)];
         self.arrivals[usize::from(std::mem::replace(&mut bundle.last, place))].next = place;
-        bundle.pending += 1;
+        (bundle.pending, bundle.checking) = (bundle.pending + 1, bundle.checking.max(checking));
     }
 
     pub fn len(&self) -> usize {

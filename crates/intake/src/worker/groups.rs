@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use keelway_fragment::Shape;
 
-use super::opened::{Id, MOST_BUCKETS};
+use super::opened::{Id, MOST_BUCKETS, SAMPLE_ONE_IN};
 
 /// Among 1.4 million new signatures a second, 99% are remembered for 10 ms after their last packet.
 const WAYS: usize = 4;
@@ -31,6 +31,11 @@ impl Shown {
         self.0.count_ones()
     }
 
+    /// How many positions a root of this `group` has, if perhaps only the group's sample was hashed.
+    pub fn estimate(self, group: Id) -> u32 {
+        self.count().max(u32::from(SAMPLE_ONE_IN) * (self.0 & group.sample()).count_ones())
+    }
+
     /// Whether they are the first few, which may be all the data of a set.
     pub fn is_prefix(self) -> bool {
         self.0 & self.0.wrapping_add(1) == 0
@@ -41,11 +46,11 @@ impl Shown {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Check {
     NotYet,
-    Granted,
-    /// It is under way, or has failed with one root. Anyone can copy an honest signature, so the
-    /// group's packets are now hashed as they come, and the rule is applied to each root.
-    Made,
-    /// It has opened a set.
+    /// Its trial is under way.
+    Begun,
+    /// A trial has brought no new fragment. The group's packets are now hashed, and each root is ranked by itself.
+    Failed,
+    /// It has opened a set, or its packets need no check.
     Passed,
 }
 
@@ -122,7 +127,7 @@ impl Groups {
 #[inline]
 fn read(entry: &[AtomicU64; 2]) -> Group {
     let [word, shown] = entry.each_ref().map(|it| it.load(Relaxed));
-    let checks = [Check::NotYet, Check::Granted, Check::Made, Check::Passed];
+    let checks = [Check::NotYet, Check::Begun, Check::Failed, Check::Passed];
     Group {
         shown: Shown(shown),
         newest: word as u32,

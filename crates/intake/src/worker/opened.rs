@@ -1,7 +1,7 @@
 //! The signatures that have opened a set, in a table that all workers read with no lock.
 //!
-//! It only lets a packet go straight to its shard, which decides. So no entry is ever
-//! removed, and one that is lost or stale costs time but changes no verdict.
+//! It only lets a packet go straight to its shard, which decides. So an entry that is lost or stale changes
+//! no verdict. A stale one is removed by the first packet that its shard sends back.
 
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -15,15 +15,23 @@ const WAYS: usize = 8;
 pub(super) const MOST_BUCKETS: usize = 1 << 14;
 pub(super) const OPENED_BYTES: usize = MOST_BUCKETS * size_of::<Bucket>();
 
+pub(super) const SAMPLE_ONE_IN: u8 = 4;
+
 /// A keyed hash of a set key and a signature, or of those and a root. A collision affects only the
 /// order of checks, since every packet gets its own verdict.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(super) struct Id(pub u64);
 
 impl Id {
-    /// Bits that no sender knows.
-    pub fn secret(self) -> u8 {
-        (self.0 >> 24) as u8
+    /// Whether the group's sample has this position. It has one of each four in a row, and no sender knows which.
+    pub fn samples(self, position: u8) -> bool {
+        let (run, place) = (position % 64 / SAMPLE_ONE_IN, position % SAMPLE_ONE_IN);
+        (self.0 >> (8 + 2 * run)) as u8 % SAMPLE_ONE_IN == place
+    }
+
+    /// A bit for each of those positions.
+    pub fn sample(self) -> u64 {
+        (0..64).filter(|&position| self.samples(position)).map(|position| 1 << position).sum()
     }
 }
 
@@ -70,6 +78,11 @@ impl Opened {
             (1..WAYS).rev().for_each(|at| bucket[at].store(bucket[at - 1].load(Relaxed), Relaxed));
             bucket[0].store(tag, Relaxed);
         }
+    }
+
+    pub fn remove(&self, id: Id) {
+        let (bucket, tag) = self.place(id);
+        bucket.iter().filter(|it| it.load(Relaxed) == tag).for_each(|it| it.store(0, Relaxed));
     }
 
     #[inline]

@@ -15,9 +15,9 @@ use crate::permit::MOST_KEPT_BYTES;
 /// The packets of runs that still have a parked one. At 700,000 forgeries a second, each stays for 11 ms.
 const MOST_HELD: usize = 8192;
 /// Those and the places of the others that came since the oldest. It leaves room for a few batches below a power of two.
-const MOST_PLACES: usize = 2 * MOST_HELD - 1024;
-/// Packets that were hashed and parked again are copies. They count for more, so that no more than this are held.
-const MOST_COPIES: usize = MOST_HELD / 8 * 7;
+pub(super) const MOST_PLACES: usize = 2 * MOST_HELD - 1024;
+/// Packets that were parked again are copies. They count for more, so that no more than this are held.
+const MOST_COPIES: usize = MOST_HELD / 6 * 5;
 /// The most memory that it takes, beside the port's cells.
 pub(super) const PARKING_BYTES: usize =
     MOST_COPIES * (MOST_KEPT_BYTES + 64) + MOST_PLACES.next_power_of_two() * size_of::<Parked>();
@@ -29,9 +29,11 @@ pub(super) enum State {
     Gathering,
     /// It has done so for long enough.
     Overdue,
-    /// It was left out of its group's sample.
-    Skipped,
-    /// Its root has got no check, and begins with these bytes.
+    /// Its group's first trial is under way.
+    OnTrial,
+    /// Its group's trial has failed, so it is listed for hashing.
+    Unhashed,
+    /// Its root begins with these bytes.
     Hashed([u8; 3]),
     Gone,
 }
@@ -39,7 +41,7 @@ pub(super) enum State {
 impl State {
     /// Whether no worker has passed over it yet.
     pub fn is_fresh(self) -> bool {
-        matches!(self, Self::Fresh | Self::Gathering | Self::Overdue)
+        matches!(self, Self::Fresh | Self::Gathering | Self::Overdue | Self::OnTrial)
     }
 }
 
@@ -68,10 +70,10 @@ struct Held {
     since: Duration,
 }
 
-/// The packets that one run had left, each with its place in that and its slot.
+/// The packets that one run had left, as they were.
 pub(super) struct LetGo {
     pub admitted: Arc<Admitted>,
-    pub packets: Vec<(u16, u64)>,
+    pub packets: Vec<Parked>,
 }
 
 #[derive(Default)]
@@ -109,10 +111,6 @@ impl Parking {
         self.first.wrapping_add(self.parked.len() as u32).wrapping_sub(1)
     }
 
-    pub fn is_half_full(&self) -> bool {
-        self.held > MOST_HELD / 2
-    }
-
     pub fn is_full(&self) -> bool {
         self.held > MOST_HELD
             || self.parked.len() > MOST_PLACES
@@ -132,10 +130,10 @@ impl Parking {
     pub fn begin_run(
         &mut self,
         admitted: Arc<Admitted>,
-        (packets, are_hashed): (usize, bool),
+        (packets, is_again): (usize, bool),
         since: Duration,
     ) -> u32 {
-        let weight = if are_hashed { (packets * MOST_HELD).div_ceil(MOST_COPIES) } else { packets };
+        let weight = if is_again { (packets * MOST_HELD).div_ceil(MOST_COPIES) } else { packets };
         self.runs.push_back(Held { admitted: Some(admitted), weight, left: packets, since });
         (self.len, self.held) = (self.len + packets, self.held + weight);
         self.first_run.wrapping_add(self.runs.len() as u32 - 1)
@@ -151,10 +149,21 @@ impl Parking {
         self.parked.get(number.wrapping_sub(self.first) as usize)
     }
 
-    /// The same, if it is of this group. A link that is old or new may name any packet.
+    /// The same, unless it is gone.
+    pub fn waiting(&self, number: u32) -> Option<&Parked> {
+        self.get(number).filter(|it| it.state != State::Gone)
+    }
+
+    /// The packet with this number, if it is of this group. A link that is old or new may name any packet.
     #[inline]
     pub fn member(&self, id: Id, number: u32) -> Option<Parked> {
         self.get(number).copied().filter(|it| it.id == id)
+    }
+
+    /// A group's packets with their numbers, going back from this one.
+    pub fn members(&self, id: Id, number: u32) -> impl Iterator<Item = (u32, Parked)> {
+        let member = move |number| Some((number, self.member(id, number)?));
+        std::iter::successors(member(number), move |(_, it)| member(it.earlier))
     }
 
     /// The monotonic time at which it was parked.
@@ -168,6 +177,13 @@ impl Parking {
         self.gathering -= usize::from(it.state == State::Gathering);
         self.gathering += usize::from(state == State::Gathering);
         it.state = state;
+    }
+
+    /// Lets a worker read a packet that is not gone, and that stays.
+    pub fn lend(&self, number: u32) -> Taken {
+        let it = &self.parked[number.wrapping_sub(self.first) as usize];
+        let admitted = self.runs[it.run.wrapping_sub(self.first_run) as usize].admitted.clone();
+        Taken { admitted: admitted.expect("it has a packet left"), at: it.at, slot: it.slot }
     }
 
     /// Takes a packet that is not gone.
@@ -202,8 +218,8 @@ impl Parking {
         let mut packets = Vec::with_capacity(left);
         for it in self.parked.iter_mut().filter(|it| it.state != State::Gone).take(left) {
             self.gathering -= usize::from(it.state == State::Gathering);
+            packets.push(*it);
             it.state = State::Gone;
-            packets.push((it.at, it.slot));
         }
         self.drop_gone();
         Some(LetGo { admitted, packets })

@@ -1,12 +1,11 @@
 //! Choosing what one round does with each bundle. This is the look-up, for which each shard is locked in turn.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use keelway_fragment::{Coding, Fragment, PartialSet, Positions, Root};
 
 use super::aside::Deferred;
-use super::bundle::{Arrival, Batch, keep_refused};
+use super::bundle::{Arrival, Batch, Checking, keep_refused};
 use super::{Load, Origin, Worker, reuse};
 use crate::shard::Standing;
 use crate::{Counters, Outcome, RelayFilter};
@@ -24,8 +23,6 @@ pub(super) enum Next {
     Compare(Root),
     /// Its signature is checked.
     Check,
-    /// The rule is asked about its root.
-    Ask,
 }
 
 /// One bundle's part of the packets that a round hashes.
@@ -41,8 +38,8 @@ pub(super) struct Part {
 pub(super) struct Plan<'a> {
     pub to_hash: Vec<Arrival<'a>>,
     pub parts: Vec<Part>,
-    /// Those whose roots get no check now.
-    pub to_park: Vec<(Arrival<'a>, Root)>,
+    /// Those that need a check, and get none now.
+    pub to_park: Vec<Arrival<'a>>,
     pub to_put_aside: Vec<Deferred<'a>>,
     /// The bundles that need a signature check.
     pub unverified: Vec<usize>,
@@ -126,7 +123,7 @@ impl Worker {
         &mut self,
         batch: &mut Batch<'a>,
         round: usize,
-        (load, now): (Load, Duration),
+        load: Load,
     ) -> Plan<'a> {
         let mut plan: Plan<'a> = std::mem::take(&mut self.plan);
         let compares = load == Load::Normal || batch.len() <= MOST_COMPARED;
@@ -201,45 +198,23 @@ impl Worker {
                 }
             }
         }
-        // Checks are granted in order of arrival.
+        // Checks are made in order of arrival.
         plan.unverified.sort_unstable();
-        self.plan_checks(batch, &mut plan, round, (load, now));
+        plan_checks(batch, &mut plan, round);
         plan
     }
+}
 
-    /// Has each unverified bundle's first packet checked, or else all its packets hashed.
-    fn plan_checks<'a>(
-        &self,
-        batch: &mut Batch<'a>,
-        plan: &mut Plan<'a>,
-        round: usize,
-        (load, now): (Load, Duration),
-    ) {
-        let mut unverified_queue = None;
-        for at in 0..plan.unverified.len() {
-            let bundle = plan.unverified[at];
-            let first = batch.first(bundle).expect("it was looked up");
-            let (checks_first, next) = if load == Load::Normal || !first.packet.origin.is_stranger()
-            {
-                (round == 1, Next::Check)
-            } else {
-                let (unverified_queue, own) = (
-                    unverified_queue.get_or_insert_with(|| self.shared.unverified_queue()),
-                    &batch.bundles[bundle],
-                );
-                if round == 1 && unverified_queue.use_grant(own.id) {
-                    (true, Next::Check)
-                } else {
-                    unverified_queue.savings.note_hashed(own.pending, now);
-                    (false, Next::Ask)
-                }
-            };
-            match checks_first {
-                true => plan.to_hash.extend(batch.take_first(bundle)),
-                false => batch.take_all(bundle, &mut plan.to_hash),
-            }
-            plan.end_part(next, None);
+/// Has each unverified bundle's first packet checked, and in later rounds all that are left.
+fn plan_checks<'a>(batch: &mut Batch<'a>, plan: &mut Plan<'a>, round: usize) {
+    for at in 0..plan.unverified.len() {
+        let bundle = plan.unverified[at];
+        match batch.bundles[bundle].checking {
+            Checking::Later => batch.take_all(bundle, &mut plan.to_park),
+            _ if round == 1 => plan.to_hash.extend(batch.take_first(bundle)),
+            _ => batch.take_all(bundle, &mut plan.to_hash),
         }
+        plan.end_part(Next::Check, None);
     }
 }
 

@@ -73,7 +73,7 @@ pub(super) struct Admitted {
     pub schedule: Arc<Schedule>,
 }
 
-/// A packet that has left the unverified queue, and that its worker must count or park again.
+/// A packet that has left the unverified queue, and that its worker must count or park again, unless it was only lent.
 pub(super) struct Taken {
     pub admitted: Arc<Admitted>,
     pub at: u16,

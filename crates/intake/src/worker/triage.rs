@@ -1,20 +1,19 @@
-//! A worker's part in the [unverified queue](super::unverified_queue): sorting packets by header, and settling those that leave it.
+//! A worker's part in the [unverified queue](super::unverified_queue): sorting packets by header, and parking those that need a check.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelway_fragment::{Fragment, PublicKey, Root, prefetch_header};
+use keelway_fragment::{Fragment, PublicKey, prefetch_header};
+use keelway_types::Now;
 
-use super::bundle::{Arrival, Batch};
-use super::parking::LetGo;
+use super::bundle::{Batch, Checking};
+use super::pressure::Reading;
 use super::run::{Admitted, Copies, Run, Taken};
-use super::unverified_queue::{Duty, Header};
+use super::unverified_queue::{Duty, Header, Turn};
 use super::{Load, Packet, Worker};
-use crate::{Outcome, Permit};
+use crate::Permit;
 
 const HEADERS_AHEAD: usize = 10;
-/// When the unverified queue overflows, so many of a slot's packets are checked to see whether the others are worth putting aside.
-const MOST_TRIED: usize = 8;
 
 /// If under one in so many of a batch's packets are parked, they are copied. They would otherwise hold all of its cells,
 /// and the port would want those back long before the unverified queue is full.
@@ -30,13 +29,20 @@ fn prefetching<'a>(packets: &'a [Packet<'a>]) -> impl Iterator<Item = &'a Packet
     packets.iter().inspect(move |_| _ = ahead.next())
 }
 
+/// For a batch that was `read` at this time since 1970.
+fn reading_of(packets: &[Packet<'_>], read: Duration, load: Load) -> Reading {
+    let times = || packets.iter().filter(|it| it.origin.is_stranger()).map(|it| it.received_unix);
+    let [oldest, newest] = [times().min(), times().max()].map(|it| it.unwrap_or(read));
+    Reading { oldest, newest, read, is_port_full: load == Load::Saturated }
+}
+
 impl Worker {
-    /// Settles or parks each packet, and settles those that this releases. The batch has `waited` so long until now.
+    /// Settles or parks each packet, and settles those that this releases.
     pub(super) fn triage(
         &mut self,
         packets: &[Packet<'_>],
         in_place: Option<InPlace<'_>>,
-        [waited, now]: [Duration; 2],
+        now: Now,
         load: Load,
     ) {
         let mut batch: Batch<'_> = std::mem::take(&mut self.batch);
@@ -51,50 +57,39 @@ impl Worker {
                     self.shared.groups.prefetch(id);
                     strangers.push((fragment, id, at));
                 }
-                Ok(fragment) => self.add_unless_finished(&mut batch, fragment, packet),
+                Ok(fragment) => {
+                    self.add_unless_finished(&mut batch, fragment, packet, Checking::Now)
+                }
                 Err(outcome) => self.counters[outcome] += 1,
             }
         }
         for (fragment, id, at) in strangers {
             if self.shared.opened.contains(id) {
-                self.add_unless_finished(&mut batch, fragment, &packets[at]);
+                self.add_unless_finished(&mut batch, fragment, &packets[at], Checking::Later);
             } else {
                 let mut header = Header::new(fragment, id, at);
                 header.duty = self.duty(fragment, &packets[at]);
                 headers.push(header);
             }
         }
-        let mut released = std::mem::take(&mut self.released);
+        let mut turn = Turn::default();
         // Members' packets don't wait for strangers' checks.
         if packets.first().is_none_or(|it| it.origin.is_stranger()) || !headers.is_empty() {
             let admitted =
                 (!headers.is_empty()).then(|| self.keep(packets, in_place, &mut headers));
+            let reading = reading_of(packets, now.unix, load);
             let mut unverified_queue = self.shared.unverified_queue();
-            if packets.first().is_some_and(|it| it.origin.is_stranger()) {
-                let earns = load != Load::Saturated;
-                unverified_queue.savings.note_wait(waited, now, earns);
-                unverified_queue.savings.pass_time(now.saturating_sub(waited), earns);
-            }
+            unverified_queue.pressure.note_batch(reading, headers.len(), now.monotonic);
+            self.shared.note_pressure(unverified_queue.pressure.is_on());
             if let Some(admitted) = admitted {
-                unverified_queue.park((admitted, &headers), now, &mut released);
+                unverified_queue.park((admitted, &headers), now.monotonic, &mut turn);
             }
-            unverified_queue.ripen(now, &mut released);
+            unverified_queue.ripen(now.monotonic, &mut turn);
+            unverified_queue.take_paid(&mut turn);
         }
-        self.counters[Outcome::BadProof] += std::mem::take(&mut released.forged);
-        for remainder in released.remainders.drain(..) {
-            match remainder.first() {
-                Some(it) if self.is_finished(self.parse_admitted(it.packet())) => {
-                    self.count_duplicates(it.slot, remainder.len())
-                }
-                _ => released.packets.extend(remainder),
-            }
-        }
-        let released_packets = Vec::from_iter(released.packets.iter().map(Taken::packet));
-        self.add_admitted(&mut batch, &released_packets, |at| released.packets[at].leader());
-        self.run_rounds(batch, now, load, true);
-        released.packets.clear();
         headers.clear();
-        (self.released, self.headers) = (released, headers);
+        self.headers = headers;
+        self.take_turn(batch, turn, now.monotonic, load);
     }
 
     #[inline]
@@ -103,12 +98,13 @@ impl Worker {
         batch: &mut Batch<'a>,
         fragment: Fragment<'a>,
         packet: &'a Packet<'a>,
+        checking: Checking,
     ) {
         if self.is_finished(fragment) {
             self.count_duplicates(fragment.slot(), 1);
         } else {
             let leader = || self.schedule.leader(fragment.slot()).copied();
-            batch.add((fragment, packet), &self.shared.opened, leader);
+            batch.add((fragment, packet), checking, &self.shared.opened, leader);
         }
     }
 
@@ -143,23 +139,24 @@ impl Worker {
         Arc::new(Admitted { run: Arc::new(copies), schedule: self.schedule.clone() })
     }
 
-    fn parse_admitted<'a>(&self, packet: Packet<'a>) -> Fragment<'a> {
+    pub(super) fn parse_admitted<'a>(&self, packet: Packet<'a>) -> Fragment<'a> {
         Fragment::parse(packet.bytes, self.chain_version).expect("it was admitted")
     }
 
     /// These packets stay admitted, whatever this worker's window is by now, and `leader_of` counts if its
     /// schedule no longer has their slot.
-    fn add_admitted<'a>(
+    pub(super) fn add_admitted<'a>(
         &self,
         batch: &mut Batch<'a>,
         packets: &'a [Packet<'a>],
+        checking: Checking,
         leader_of: impl Fn(usize) -> Option<PublicKey>,
     ) {
         for (at, packet) in prefetching(packets).enumerate() {
             let fragment = self.parse_admitted(*packet);
             let leader =
                 || self.schedule.leader(fragment.slot()).copied().or_else(|| leader_of(at));
-            batch.add((fragment, packet), &self.shared.opened, leader);
+            batch.add((fragment, packet), checking, &self.shared.opened, leader);
         }
     }
 
@@ -172,7 +169,7 @@ impl Worker {
         may_wait: bool,
     ) -> usize {
         let mut batch: Batch<'_> = std::mem::take(&mut self.batch);
-        self.add_admitted(&mut batch, packets, leader_of);
+        self.add_admitted(&mut batch, packets, Checking::Now, leader_of);
         self.run_rounds(batch, now, Load::Normal, may_wait)
     }
 
@@ -185,87 +182,17 @@ impl Worker {
         }
     }
 
-    /// Parks packets whose roots have got no check. They are copied, since their own runs may be the next to go.
-    pub(super) fn park_hashed(
-        &mut self,
-        arrivals: &[(Arrival<'_>, Root)],
-        batch: &mut Batch<'_>,
-        now: Duration,
-    ) {
-        if arrivals.is_empty() {
+    /// Parks copies of admitted packets that need a check, and get none now.
+    pub(super) fn park_again(&self, packets: &[Packet<'_>], now: Duration) {
+        if packets.is_empty() {
             return;
         }
-        let headers =
-            Vec::from_iter(arrivals.iter().enumerate().map(|(at, (it, root))| {
-                (Header::new(it.fragment, batch.bundle_of(it).id, at), *root)
-            }));
-        let admitted = self.copy(arrivals.iter().map(|(it, _)| *it.packet));
-        self.shared.unverified_queue().park_hashed((admitted, &headers), now);
-        // A worker takes a group after it opens its set, and this one looks for open sets after it has
-        // parked. So in any order, one of the two finds the packet.
-        for own in arrivals.chunk_by(|a, b| a.0.bundle == b.0.bundle) {
-            let Arrival { fragment, .. } = own[0].0;
-            let root = self.shared.shards.of(fragment.key()).root_under(fragment);
-            if let Some(root) = root {
-                let id = batch.bundle_of(&own[0].0).id;
-                self.counters[Outcome::BadProof] +=
-                    self.shared.unverified_queue().take_group(id, &root, now, &mut self.taken);
-            }
-        }
-    }
-
-    /// Checks the unverified queue's oldest packets, or lets them go, until it has room.
-    pub(super) fn make_room(&mut self, now: Duration) {
-        loop {
-            let mut unverified_queue = self.shared.unverified_queue();
-            let (let_go, is_flooded) = (
-                unverified_queue.make_room(now, &mut self.taken),
-                unverified_queue.is_flooded(now),
-            );
-            drop(unverified_queue);
-            self.let_go(&let_go, is_flooded, now);
-            if self.taken.is_empty() {
-                return;
-            }
-            self.settle_taken(now);
-        }
-    }
-
-    /// Puts aside those whose leader is sending now, and turns the others away.
-    fn let_go(&mut self, runs: &[LetGo], is_flooded: bool, now: Duration) {
-        if runs.is_empty() {
-            return;
-        }
-        let packets =
-            || runs.iter().flat_map(|run| run.packets.iter().map(|it| (&run.admitted, *it)));
-        let owner = self.shared.owner();
-        let likely =
-            Vec::from_iter(packets().filter(|(_, (_, slot))| owner.is_likely_authentic(*slot)));
-        drop(owner);
-        let mut deferred =
-            Vec::from_iter(likely.into_iter().filter_map(|(admitted, (at, slot))| {
-                let packet = admitted.run.packet(at.into());
-                Some((
-                    (slot, *admitted.schedule.leader(slot)?),
-                    packet.without_junk(self.parse_admitted(packet)),
-                ))
-            }));
-        self.counters[Outcome::TurnedAway] += (packets().count() - deferred.len()) as u64;
-        deferred.sort_by_key(|&((slot, _), _)| slot);
-        for own in deferred.chunk_by(|a, b| a.0 == b.0) {
-            // With seats, hundreds of slots have lately been sending, and a flood brings each a few packets.
-            if is_flooded && own.len() < MOST_TRIED {
-                self.counters[Outcome::TurnedAway] += own.len() as u64;
-                continue;
-            }
-            // A node in a flood has no time for what is aside, and would not find out that a forger aims at the slot.
-            let (mut rest, mut turn) = (own.to_vec(), (0..own.len().div_ceil(MOST_TRIED)).cycle());
-            let tried =
-                Vec::from_iter(rest.extract_if(.., |_| turn.next() == Some(0)).map(|it| it.1));
-            match self.try_slot(own[0].0, &tried, now, true).forged == tried.len() {
-                true => self.counters[Outcome::TurnedAway] += rest.len() as u64,
-                false => self.put_aside(rest),
-            }
-        }
+        let fragments = packets.iter().map(|it| self.parse_admitted(*it)).enumerate();
+        let header = |(at, it)| Header::new(it, self.shared.opened.id_of(it), at);
+        let headers = Vec::from_iter(fragments.map(header));
+        // Further packets would otherwise go past the unverified queue.
+        headers.iter().for_each(|it| self.shared.opened.remove(it.id));
+        let admitted = self.copy(packets.iter().copied());
+        self.shared.unverified_queue().park_again((admitted, &headers), now);
     }
 }

@@ -1,17 +1,16 @@
-//! The packets whose signatures are not known yet, *parked* where they were received until they are worth a check.
+//! The packets whose signatures are not known yet, *parked* where they were received until they are checked.
 //!
-//! A *group* is those with one set key and one signature. It leaves for a worker:
+//! A *group* is those with one set key and one signature. One of its packets leaves for a *trial*, and if that passes, the
+//! others follow. A group is [ranked](super::ranking) for its trial:
 //!
 //! - once it could be recovered, so that an honest set is hashed and rebuilt in one go;
-//! - once it has *ripened*, if it shows two positions or more. That takes longer for a set that [comes slowly](super::gathering);
-//! - at once if this node must relay one of its packets, or is quiet;
-//! - when its set opens.
+//! - once it has *ripened*, if it shows two positions or more. That takes longer for a set that [comes slowly](super::gathering).
 //!
-//! The first two cost a check from the [savings](super::savings). Other packets wait for spare time, and are
-//! let go when their room is needed. The unverified queue never reads a packet, so its lock is held only briefly.
+//! Anyone can copy an honest signature. So once a trial has failed, the group's packets are hashed where they lie, and each root
+//! is ranked for a trial of its own. In a flood only a *sample* is hashed at once, and the others wait for spare time.
 //!
-//! While forgers make the node hash a great deal in vain, only a *sample* of each group leaves: every fourth
-//! position, from a secret start. That is enough to find an honest root, and the rest follow once that has passed.
+//! Spare time then goes to the oldest packets, one by one. So does other time if their room is needed, unless the node is under
+//! [pressure](super::pressure). The unverified queue never reads a packet, so its lock is held only briefly.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,36 +22,35 @@ use keelway_types::LeakyBucket;
 use super::gathering::Gathering;
 use super::groups::{Check, GROUPS_BYTES, Group, Groups, Shown};
 use super::opened::{Id, OPENED_BYTES};
-use super::parking::{LetGo, PARKING_BYTES, Parked, Parking, State};
+use super::parking::{LetGo, MOST_PLACES, PARKING_BYTES, Parked, Parking, State};
+use super::pressure::Pressure;
+use super::ranking::{Candidate, RANKING_BYTES, Ranking};
 use super::run::{Admitted, Taken};
-use super::savings::Savings;
 
 /// The most memory that the unverified queue takes.
-pub const UNVERIFIED_BYTES: usize = PARKING_BYTES + GROUPS_BYTES + OPENED_BYTES;
+pub const UNVERIFIED_BYTES: usize =
+    PARKING_BYTES + GROUPS_BYTES + OPENED_BYTES + RANKING_BYTES + UNHASHED_BYTES;
+const UNHASHED_BYTES: usize = 2 * MOST_PLACES.next_power_of_two() * size_of::<u32>();
 /// Nearly all sets that come in one burst are complete by then.
 const RIPENS_AFTER: Duration = Duration::from_micros(600);
 /// A backlog is read faster than it came, so its packets also ripen once so many have followed them.
 pub(super) const RIPENS_BEHIND: u32 = 1024;
-/// Ripening stops once a batch has taken so many packets, which keeps the start of a flood from holding up sets.
-const MOST_RIPE_AT_ONCE: usize = 512;
-/// Packets that leave for spare time together, to fill the vector lanes.
-const PACKETS_AT_ONCE: usize = 64;
-/// A batch's checks for fragments that this node must pass on, beside those that are earned.
+/// The trials and hashes that one turn brings without spare time. It is what one batch can ask for.
+const MOST_PAID_AT_ONCE: usize = 256;
+/// In a flood, spare time leaves so many packets to wait. That is a few milliseconds, in which copies of an honest
+/// set turn into duplicates, which need no check.
+const KEPT_IN_FLOOD: usize = 5632;
+/// A batch's trials for fragments that this node must pass on, beside those that are paid for.
 const DUTY_CHECKS: usize = 4;
 /// So few checks cost too little to put off. A quiet node thus settles packets in order of arrival.
 const FEW_CHECKS: usize = 8;
 /// A node is quiet while it has made under one such check in this time, apart from a burst of 64.
 const QUIET_GAP: Duration = Duration::from_millis(1);
 const QUIET_BURST: Duration = Duration::from_millis(64);
-/// Spare time would check too little of a flood that overflows by a packet in this time.
-const FLOOD_GAP: Duration = Duration::from_micros(4);
-const FLOOD_BURST: Duration = Duration::from_millis(10);
-/// When a set opens, so many of its group's newest packets go to the worker. Older ones that were not
+/// When a set opens after a failed trial, so many of its group's newest packets go to the worker. Older ones that were not
 /// hashed are nearly always copies that came early, so they wait for so many ripenings for the set to finish without them.
 const NEWEST_PACKETS: usize = 64;
 const REMAINDER_WAITS: u32 = 3;
-/// A sample has one position in so many, and each counts for as many.
-const SAMPLE_ONE_IN: u8 = 4;
 
 /// Why a packet can't wait for its set. Anyone can add a permit's bytes, so each kind has its own checks.
 #[derive(Clone, Copy)]
@@ -82,21 +80,44 @@ impl Header {
     }
 }
 
-/// A check that a group has been granted.
-pub(super) struct Grant {
+/// A packet that is checked for its group.
+pub(super) struct Trial {
+    pub packet: Taken,
     id: Id,
-    price: Duration,
+    price: usize,
 }
 
-/// What has left the unverified queue for one batch.
+/// The work that a worker takes from the unverified queue at once.
 #[derive(Default)]
-pub(super) struct Released {
-    pub packets: Vec<Taken>,
-    pub grants: Vec<Grant>,
+pub(super) struct Turn {
+    pub trials: Vec<Trial>,
+    /// These stay parked, under these numbers, while their roots are worked out.
+    pub to_hash: Vec<(u32, Taken)>,
+    /// Those that are checked whatever their group.
+    pub to_check: Vec<Taken>,
+    /// Those whose group has passed.
+    pub passed: Vec<Taken>,
     /// Each is of one set, which has probably finished.
     pub remainders: Vec<Vec<Taken>>,
-    /// Those that were left beside them, and are known not to be in their set's tree.
+    /// How many were left beside those, and are known not to be in their set's tree.
     pub forged: u64,
+}
+
+impl Turn {
+    /// The packets that may take a check or a hash.
+    pub fn len(&self) -> usize {
+        self.trials.len() + self.to_hash.len() + self.to_check.len()
+    }
+}
+
+/// What hashing has shown of a parked packet.
+pub(super) struct Found {
+    pub number: u32,
+    pub id: Id,
+    pub root: Root,
+    pub id_with_root: Id,
+    /// Whether its signature has just failed with this root.
+    pub is_forged: bool,
 }
 
 /// The older packets of a group whose set has opened.
@@ -113,9 +134,12 @@ struct Remainder {
 // Threads that wait for its lock keep taking that cache line.
 #[repr(align(128))]
 pub(super) struct UnverifiedQueue {
-    pub savings: Savings,
+    pub pressure: Pressure,
     parking: Parking,
     groups: Arc<Groups>,
+    ranking: Ranking,
+    /// The numbers of packets to hash at once, and in spare time. Some have left.
+    unhashed: [VecDeque<u32>; 2],
     /// The number of the next packet to ripen, unless that has left.
     unripe: u32,
     /// The same for the next to be checked in spare time.
@@ -123,9 +147,8 @@ pub(super) struct UnverifiedQueue {
     gathering: Gathering,
     remainders: VecDeque<Remainder>,
     quiet_checks: LeakyBucket,
-    overflows: LeakyBucket,
-    /// Empty between batches. Each group that should leave, with its duty.
-    due: Vec<(Id, Option<Duty>)>,
+    /// Empty between batches. The groups that a batch has made due.
+    due: Vec<Id>,
 }
 
 fn start_of(root: &Root) -> [u8; 3] {
@@ -134,19 +157,19 @@ fn start_of(root: &Root) -> [u8; 3] {
 
 impl UnverifiedQueue {
     pub fn new(groups: Arc<Groups>) -> Self {
-        let (savings, parking, unripe, remainders, quiet_checks, overflows, due) =
-            Default::default();
-        let (unchecked, gathering) = Default::default();
+        let (pressure, parking, ranking, unhashed, unripe, unchecked) = Default::default();
+        let (gathering, remainders, quiet_checks, due) = Default::default();
         Self {
-            savings,
+            pressure,
             parking,
             groups,
+            ranking,
+            unhashed,
             unripe,
             unchecked,
             gathering,
             remainders,
             quiet_checks,
-            overflows,
             due,
         }
     }
@@ -155,9 +178,17 @@ impl UnverifiedQueue {
         self.parking.len()
     }
 
-    /// The packets that wait for spare time, and not for the rest of their set.
+    /// About how many packets wait for spare time, and not for the rest of their set.
     pub fn unclaimed(&self) -> usize {
-        self.len() - self.parking.gathering()
+        let ranked = self.ranking.len() + self.unhashed.iter().map(VecDeque::len).sum::<usize>();
+        self.lone_to_check().max(ranked.min(self.len()))
+    }
+
+    /// How many packets spare time should check one by one.
+    fn lone_to_check(&self) -> usize {
+        let kept =
+            if self.pressure.is_on_or_near() { KEPT_IN_FLOOD } else { self.parking.gathering() };
+        self.len().saturating_sub(kept)
     }
 
     /// Lets go of every packet, and returns how many there were.
@@ -165,60 +196,46 @@ impl UnverifiedQueue {
         std::iter::from_fn(|| self.parking.take_oldest()).count()
     }
 
-    /// Whether forgeries come far faster than spare time could check them.
-    pub fn is_flooded(&self, now: Duration) -> bool {
-        self.overflows.debt(now) > FLOOD_BURST || self.savings.is_short_of_hashes(now)
-    }
-
-    /// Parks packets that have just come, and releases the groups that they make due.
-    pub fn park(
-        &mut self,
-        (admitted, headers): (Arc<Admitted>, &[Header]),
-        now: Duration,
-        released: &mut Released,
-    ) {
-        let is_quiet = self.len() == 0 && self.is_quiet(headers, now);
-        self.savings.note_parked(headers.len());
-        let run = self.parking.begin_run(admitted, (headers.len(), false), now);
-        let (mut due, least) = (std::mem::take(&mut self.due), self.savings.least_positions());
-        for header @ &Header { id, duty, .. } in headers {
-            let group = self.push(header, run, State::Fresh);
-            let could_recover = group.shown.count() >= least.max(2).max(group.needs.into());
-            let is_due = is_quiet || could_recover || group.check != Check::NotYet;
-            if duty.is_some() || (is_due && due.last().is_none_or(|it| it.0 != id)) {
-                due.push((id, duty));
-            }
+    /// Parks packets that have just come. A quiet node gets them back at once.
+    pub fn park(&mut self, run: (Arc<Admitted>, &[Header]), now: Duration, turn: &mut Turn) {
+        let (headers, first) = (run.1, self.parking.last().wrapping_add(1));
+        let is_quiet = self.len() == 0 && !self.pressure.is_on() && self.is_quiet(headers, now);
+        self.push_run(run, false, now);
+        if is_quiet {
+            self.due.clear();
+            return self.take_oldest(usize::MAX, turn);
         }
+        self.ranking.earn(headers.len());
+        self.offer_due(turn);
         let mut duty_checks = [DUTY_CHECKS; 2];
-        for (id, duty) in due.drain(..) {
-            let Some(group) = self.group_with_fresh(id) else { continue };
-            if group.check != Check::Passed
-                && let Some(left @ 1..) = duty.map(|it| &mut duty_checks[it as usize])
+        for (at, &Header { id, duty, .. }) in (0..).zip(headers) {
+            let number = first.wrapping_add(at);
+            if let Some(left @ 1..) = duty.map(|it| &mut duty_checks[it as usize])
+                && self.parking.waiting(number).is_some()
+                && turn.trials.iter().all(|it| it.id != id)
             {
                 *left -= 1;
-                self.grant(id, Duration::ZERO, released);
-                self.release_fresh(id, group, false, released);
-            } else if is_quiet || group.shown.count() > 1 || group.check != Check::NotYet {
-                self.offer_check(id, group, now, released);
+                turn.trials.push(self.begin_trial(id, number, 0));
             }
         }
-        self.due = due;
     }
 
-    /// Parks packets again whose roots have got no check.
-    pub fn park_hashed(
-        &mut self,
-        (admitted, headers): (Arc<Admitted>, &[(Header, Root)]),
-        now: Duration,
-    ) {
-        let run = self.parking.begin_run(admitted, (headers.len(), true), now);
-        for (header, root) in headers {
-            self.push(header, run, State::Hashed(start_of(root)));
+    /// Parks copies of packets that need a check, even if their group has passed: its set may be gone, or have another signature.
+    pub fn park_again(&mut self, run: (Arc<Admitted>, &[Header]), now: Duration) {
+        for header in run.1 {
+            self.groups.update(header.id, self.parking.last(), |group| {
+                if group.check == Check::Passed {
+                    (group.check, group.shown) = (Check::NotYet, Shown::default());
+                }
+            });
         }
+        self.push_run(run, true, now);
+        // None has passed, so none leaves.
+        self.offer_due(&mut Turn::default());
     }
 
-    /// Releases the groups that have waited long enough for more positions, as far as the savings allow.
-    pub fn ripen(&mut self, now: Duration, released: &mut Released) {
+    /// Ranks the groups that have waited long enough for more positions.
+    pub fn ripen(&mut self, now: Duration, turn: &mut Turn) {
         let last = self.parking.last();
         let has_waited = |number: u32, since: Duration, times: u32| {
             last.wrapping_sub(number) >= times * RIPENS_BEHIND
@@ -228,108 +245,188 @@ impl UnverifiedQueue {
             self.remainders.pop_front_if(|it| has_waited(it.last, it.since, REMAINDER_WAITS))
         {
             let mut taken = Vec::new();
-            released.forged += self.take_members((id, root), from, usize::MAX, &mut taken).0;
-            released.remainders.push(taken);
+            turn.forged += self.take_members((id, Some(root)), from, usize::MAX, &mut taken).0;
+            turn.remainders.push(taken);
         }
-        let mut least = self.savings.least_positions().max(2);
-        while released.packets.len() < MOST_RIPE_AT_ONCE
-            && let number = self.next_to_ripen()
+        while let number = self.next_to_ripen()
             && let Some(&it) = self.parking.get(number)
             && has_waited(number, self.parking.since(&it), 1)
         {
             self.unripe = number.wrapping_add(1);
             if it.state == State::Fresh
-                && least <= it.shown.into()
+                && it.shown > 1
                 && !self.gathering.takes(number, &mut self.parking, &self.groups)
-                && let Some(group) = self.group_with_fresh(it.id)
             {
-                self.offer_check(it.id, group, now, released);
-                least = self.savings.least_positions().max(2);
+                self.offer(it.id, turn);
             }
         }
-        while released.packets.len() < MOST_RIPE_AT_ONCE
-            && let Some(id) = self.gathering.next_due(&mut self.parking, &self.groups, now)
-        {
-            if let Some(group) = self.group_with_fresh(id).filter(|it| it.shown.count() > 1) {
-                self.offer_check(id, group, now, released);
-            }
+        while let Some(id) = self.gathering.next_due(&mut self.parking, &self.groups, now) {
+            self.offer(id, turn);
         }
     }
 
-    /// Whether the first of a group's packets has a check granted. If not, they must be hashed and ask by root.
-    pub fn use_grant(&mut self, id: Id) -> bool {
-        let is_granted = self.groups.get(id).is_some_and(|it| it.check == Check::Granted);
-        if is_granted {
-            self.set_check(id, Check::Made);
-        }
-        is_granted
+    /// Adds the work that packets have paid for.
+    pub fn take_paid(&mut self, turn: &mut Turn) {
+        self.take_ranked(MOST_PAID_AT_ONCE, false, turn);
+        self.take_unhashed(0, turn.len() + MOST_PAID_AT_ONCE, turn);
     }
 
-    /// Pays back the checks that were not needed, as for a closed slot's packets.
-    pub fn return_unused(&mut self, grants: &mut Vec<Grant>) {
-        for Grant { id, price } in grants.drain(..) {
-            if self.groups.get(id).is_some_and(|it| it.check == Check::Granted) {
-                self.set_check(id, Check::NotYet);
-                self.savings.refund(price);
-            }
-        }
+    /// For spare time: fills the turn to at `most` so many, with what is likeliest to find a set for its cost.
+    pub fn take_likeliest(&mut self, most: usize, turn: &mut Turn) {
+        self.take_ranked(most, true, turn);
+        (0..self.unhashed.len()).for_each(|list| self.take_unhashed(list, most, turn));
     }
 
-    /// Applies the rule to packets with one signature and one root, which have this id. Returns whether to check it now.
-    pub fn decide_by_root(&mut self, id: Id, shown: Shown, now: Duration) -> bool {
-        let weight = if self.savings.is_short_of_hashes(now) { SAMPLE_ONE_IN.into() } else { 1 };
-        let (last, mut checks) = (self.parking.last(), false);
-        self.groups.update(id, last, |group| {
-            let positions = Shown(group.shown.0 | shown.0);
-            checks =
-                positions.count() > 1 && self.savings.spend(weight * positions.count()).is_some();
-            // After a check the count begins anew, or each repeat of one packet would earn another.
-            (group.shown, group.newest) = (if checks { Shown::default() } else { positions }, last);
-        });
-        checks
+    /// Fills the turn with the oldest packets.
+    pub fn take_oldest(&mut self, most: usize, turn: &mut Turn) {
+        let room = most.saturating_sub(turn.len());
+        turn.to_check.extend(std::iter::from_fn(|| self.parking.take_oldest()).take(room));
     }
 
-    /// Pays back the check that has opened a set, or small honest sets and full load's forgeries together
-    /// would use up the savings.
-    pub fn refund_opening(&mut self, id: Id) {
-        let was_granted = self.groups.get(id).is_some_and(|it| it.check != Check::NotYet);
-        self.savings.refund(self.savings.price(if was_granted { 1 } else { u32::MAX }));
+    /// The same with those that have ripened and are not gathering.
+    pub fn take_ripe(&mut self, most: usize, turn: &mut Turn) {
+        let room = most.saturating_sub(turn.len()).min(self.lone_to_check());
+        turn.to_check.extend(std::iter::from_fn(|| self.next_ripe()).take(room));
     }
 
-    /// Takes a group whose set is open under `root`. Those that are known to have another root are only counted.
-    pub fn take_group(
+    /// Takes the end of a turn's trials. The groups of those that have not failed are `taken`.
+    pub fn end_trials(
         &mut self,
-        id: Id,
-        root: &Root,
+        trials: &[Trial],
+        has_failed: impl Fn(Id) -> bool,
         now: Duration,
         taken: &mut Vec<Taken>,
-    ) -> u64 {
-        let (newest, root) = (self.set_check(id, Check::Passed).newest, start_of(root));
-        let (forged, from) = self.take_members((id, root), newest, NEWEST_PACKETS, taken);
-        if self.parking.member(id, from).is_some() {
-            self.remainders.push_back(Remainder {
-                id,
-                root,
-                from,
-                last: self.parking.last(),
-                since: now,
+    ) {
+        for &Trial { id, price, .. } in trials {
+            match self.groups.get(id).map(|it| it.check) {
+                Some(Check::Passed) => self.ranking.earn(price),
+                // Its slot is closed, say, or has to wait. The same then holds for the others.
+                _ if !has_failed(id) => {
+                    self.ranking.earn(price);
+                    self.take_group(id, None, now, taken);
+                }
+                Some(Check::Failed) => {}
+                _ => {
+                    let newest = self.set_check(id, Check::Failed).newest;
+                    self.list_for_hashing(id, newest, |it| it.is_fresh() || it == State::Gone);
+                }
+            }
+        }
+    }
+
+    /// Ranks the roots that a worker has found. Returns how many packets it has dropped as forged.
+    pub fn note_roots(&mut self, found: &[Found]) -> u64 {
+        let mut forged = 0;
+        for &Found { number, id, ref root, id_with_root, is_forged } in found {
+            let packet = self.parking.member(id, number);
+            let Some(packet) = packet.filter(|it| it.state == State::Unhashed) else { continue };
+            if is_forged {
+                self.parking.take(number);
+                forged += 1;
+                continue;
+            }
+            self.parking.set_state(number, State::Hashed(start_of(root)));
+            let Group { shown, .. } = self.groups.update(id_with_root, self.parking.last(), |it| {
+                it.shown.add(packet.position);
+                it.newest = number;
             });
+            if shown.count() > 1 {
+                self.ranking.add(Candidate { id: id_with_root, number }, shown.estimate(id));
+            }
         }
         forged
     }
 
-    /// Takes the next few packets, for a worker that has time to spare.
-    pub fn take_oldest(&mut self, most: usize, only_ripe: bool, taken: &mut Vec<Taken>) {
-        while taken.len() < most.min(PACKETS_AT_ONCE)
-            && let Some(oldest) =
-                if only_ripe { self.take_ripe() } else { self.parking.take_oldest() }
+    /// Takes a group that has passed. If that was under a `root`, those that are known to have another are only counted.
+    pub fn take_group(
+        &mut self,
+        id: Id,
+        root: Option<&Root>,
+        now: Duration,
+        taken: &mut Vec<Taken>,
+    ) -> u64 {
+        let Group { newest, check, .. } = self.set_check(id, Check::Passed);
+        let (first, root) = (taken.len(), root.map(start_of));
+        let Some(root) = root.filter(|_| check == Check::Failed) else {
+            let forged = self.take_members((id, root), newest, usize::MAX, taken).0;
+            taken[first..].reverse();
+            self.pressure.note_passed(taken.len() - first + 1);
+            return forged;
+        };
+        let (forged, from) = self.take_members((id, Some(root)), newest, NEWEST_PACKETS, taken);
+        if self.parking.member(id, from).is_some() {
+            let last = self.parking.last();
+            self.remainders.push_back(Remainder { id, root, from, last, since: now });
+        }
+        forged
+    }
+
+    /// Whether its oldest packets have to go, for its own room or the port's.
+    pub fn is_full(&self) -> bool {
+        self.parking.is_full()
+    }
+
+    /// Lets go of the packets that it has no room for.
+    pub fn let_go(&mut self) -> Vec<LetGo> {
+        let next = || self.parking.is_full().then(|| self.parking.take_oldest_run()).flatten();
+        std::iter::from_fn(next).collect()
+    }
+
+    fn take_ranked(&mut self, most: usize, has_spare_time: bool, turn: &mut Turn) {
+        while turn.len() < most
+            && let Some((candidate, price)) = self.ranking.next(has_spare_time)
         {
-            taken.push(oldest);
+            match self.packet_to_try(candidate) {
+                Some((id, number)) => turn.trials.push(self.begin_trial(id, number, price)),
+                None => self.ranking.earn(price),
+            }
         }
     }
 
-    /// The oldest that has ripened and is not gathering.
-    fn take_ripe(&mut self) -> Option<Taken> {
+    /// Its group and its number, unless the candidate is out of date.
+    fn packet_to_try(&self, Candidate { id, number }: Candidate) -> Option<(Id, u32)> {
+        let packet = self.parking.waiting(number)?;
+        let group = self.groups.get(id)?;
+        if packet.id == id {
+            (group.check == Check::NotYet).then_some(())?;
+            let waiting = self.parking.members(id, number).filter(|it| it.1.state != State::Gone);
+            return waiting.last().map(|(oldest, _)| (id, oldest));
+        }
+        (group.newest == number).then_some(())?;
+        // The root's count begins anew, or each repeat of one packet would earn another check.
+        self.groups.update(id, number, |it| it.shown = Shown::default());
+        Some((packet.id, number))
+    }
+
+    fn begin_trial(&mut self, id: Id, number: u32, price: usize) -> Trial {
+        if let Some(Group { newest, check: Check::NotYet, .. }) = self.groups.get(id) {
+            self.set_check(id, Check::Begun);
+            self.put_on_trial(id, newest);
+        }
+        Trial { packet: self.parking.take(number), id, price }
+    }
+
+    fn put_on_trial(&mut self, id: Id, mut number: u32) {
+        while let Some(it) = self.parking.member(id, number).filter(|it| it.state != State::OnTrial)
+        {
+            if it.state.is_fresh() {
+                self.parking.set_state(number, State::OnTrial);
+            }
+            number = it.earlier;
+        }
+    }
+
+    fn take_unhashed(&mut self, list: usize, most: usize, turn: &mut Turn) {
+        while turn.len() < most
+            && let Some(number) = self.unhashed[list].pop_front()
+        {
+            if self.parking.get(number).is_some_and(|it| it.state == State::Unhashed) {
+                turn.to_hash.push((number, self.parking.lend(number)));
+            }
+        }
+    }
+
+    fn next_ripe(&mut self) -> Option<Taken> {
         let (first, unripe) = (self.parking.first(), self.next_to_ripen());
         let waits = |it: &Parked| !matches!(it.state, State::Gone | State::Gathering);
         // Those that have stopped gathering lie behind the search.
@@ -349,35 +446,6 @@ impl UnverifiedQueue {
             }
         }
         None
-    }
-
-    /// Whether [`Self::make_room`] has anything to do.
-    pub fn needs_room(&self) -> bool {
-        self.parking.is_full()
-            || (self.parking.is_half_full() && self.savings.least_positions() == 1)
-    }
-
-    /// Takes a few of the oldest packets for `checking`, if the savings allow that. If not, it lets go of
-    /// those that it has no room for.
-    pub fn make_room(&mut self, now: Duration, checking: &mut Vec<Taken>) -> Vec<LetGo> {
-        let mut let_go = Vec::new();
-        // Other threads change what the port needs, so each turn asks only once.
-        while checking.len() < PACKETS_AT_ONCE
-            && let is_full = self.parking.is_full()
-            && (is_full || self.parking.is_half_full())
-        {
-            if self.savings.spend(1).is_some() || is_full && self.savings.spend_of_backlog() {
-                checking.extend(self.parking.take_oldest());
-            } else if is_full && let Some(run) = self.parking.take_oldest_run() {
-                self.savings.note_overflow();
-                self.overflows.charge(FLOOD_GAP * run.packets.len() as u32, now);
-                self.overflows.cap(2 * FLOOD_BURST, now);
-                let_go.push(run);
-            } else {
-                break;
-            }
-        }
-        let_go
     }
 
     /// The oldest packet that has not ripened, or the next to come.
@@ -402,46 +470,55 @@ impl UnverifiedQueue {
         are_few
     }
 
-    /// Releases a group's fresh packets, unless it needs a check that the savings don't allow.
-    fn offer_check(&mut self, id: Id, group: Group, now: Duration, released: &mut Released) {
-        let is_sampled = group.check != Check::Passed && self.savings.is_short_of_hashes(now);
-        if group.check == Check::NotYet {
-            let Some(price) = self.savings.spend(group.shown.count()) else { return };
-            self.grant(id, price, released);
-        }
-        self.release_fresh(id, group, is_sampled, released);
+    fn offer_due(&mut self, turn: &mut Turn) {
+        let mut due = std::mem::take(&mut self.due);
+        due.drain(..).for_each(|id| self.offer(id, turn));
+        self.due = due;
     }
 
-    fn grant(&mut self, id: Id, price: Duration, released: &mut Released) {
-        self.set_check(id, Check::Granted);
-        released.grants.push(Grant { id, price });
-    }
-
-    /// A group that has just been granted its check gives at least one packet for that.
-    fn release_fresh(&mut self, id: Id, group: Group, is_sampled: bool, released: &mut Released) {
-        let (first, mut number) = (released.packets.len(), group.newest);
-        while let Some(Parked { earlier, position, .. }) =
-            self.parking.member(id, number).filter(|it| it.state.is_fresh())
-        {
-            let is_in_sample = position.wrapping_add(id.secret()).is_multiple_of(SAMPLE_ONE_IN);
-            if !is_sampled
-                || is_in_sample
-                || (group.check == Check::NotYet && number == group.newest)
-            {
-                released.packets.push(self.parking.take(number));
-            } else {
-                self.parking.set_state(number, State::Skipped);
+    /// Does with a group's fresh packets what its check calls for.
+    fn offer(&mut self, id: Id, turn: &mut Turn) {
+        let Some(Group { shown, newest, check, .. }) = self.groups.get(id) else { return };
+        match check {
+            Check::NotYet if shown.count() > 1 => {
+                self.ranking.add(Candidate { id, number: newest }, shown.count());
             }
-            number = earlier;
+            Check::NotYet => {}
+            Check::Begun => self.put_on_trial(id, newest),
+            Check::Failed => self.list_for_hashing(id, newest, State::is_fresh),
+            Check::Passed => {
+                let first = turn.passed.len();
+                let members = self.parking.members(id, newest);
+                let fresh = members.take_while(|it| it.1.state.is_fresh()).count();
+                self.take_members((id, None), newest, fresh, &mut turn.passed);
+                turn.passed[first..].reverse();
+                self.pressure.note_passed(fresh);
+            }
         }
-        released.packets[first..].reverse();
+    }
+
+    /// Lists a group's fresh packets, going back from this `number` while their states say that it `goes_on`.
+    fn list_for_hashing(&mut self, id: Id, mut number: u32, goes_on: impl Fn(State) -> bool) {
+        let takes_samples = self.pressure.is_on_or_near();
+        while let Some(it) = self.parking.member(id, number).filter(|it| goes_on(it.state)) {
+            if it.state.is_fresh() {
+                self.parking.set_state(number, State::Unhashed);
+                let can_wait = takes_samples && !id.samples(it.position);
+                let list = &mut self.unhashed[usize::from(can_wait)];
+                if list.len() == MOST_PLACES {
+                    list.pop_front();
+                }
+                list.push_back(number);
+            }
+            number = it.earlier;
+        }
     }
 
     /// Takes at `most` so many of a group's packets, going back from this `number`. Returns how many it has
     /// dropped for having another root, and the number of the next.
     fn take_members(
         &mut self,
-        (id, root): (Id, [u8; 3]),
+        (id, root): (Id, Option<[u8; 3]>),
         mut number: u32,
         most: usize,
         taken: &mut Vec<Taken>,
@@ -452,7 +529,7 @@ impl UnverifiedQueue {
         {
             match state {
                 State::Gone => {}
-                State::Hashed(own) if own != root => {
+                State::Hashed(own) if root.is_some_and(|it| it != own) => {
                     self.parking.take(number);
                     forged += 1;
                 }
@@ -463,18 +540,35 @@ impl UnverifiedQueue {
         (forged, number)
     }
 
-    fn group_with_fresh(&self, id: Id) -> Option<Group> {
-        let newest = |group: &Group| self.parking.member(id, group.newest);
-        self.groups.get(id).filter(|it| newest(it).is_some_and(|it| it.state.is_fresh()))
+    /// Returns the group as it was.
+    fn set_check(&mut self, id: Id, mut check: Check) -> Group {
+        let swap = |group: &mut Group| std::mem::swap(&mut group.check, &mut check);
+        let group = self.groups.update(id, self.parking.last(), swap);
+        Group { check, ..group }
     }
 
-    fn set_check(&mut self, id: Id, check: Check) -> Group {
-        self.groups.update(id, self.parking.last(), |group| group.check = check)
+    /// Adds a run's packets, and notes the groups that they make due.
+    fn push_run(
+        &mut self,
+        (admitted, headers): (Arc<Admitted>, &[Header]),
+        is_again: bool,
+        now: Duration,
+    ) {
+        let run = self.parking.begin_run(admitted, (headers.len(), is_again), now);
+        for header in headers {
+            let group = self.push(header, run);
+            let could_recover = group.shown.count() >= u32::from(group.needs).max(2);
+            if (could_recover || group.check != Check::NotYet)
+                && self.due.last() != Some(&header.id)
+            {
+                self.due.push(header.id);
+            }
+        }
     }
 
     /// Adds a packet of the newest `run`, and returns its group.
     #[inline]
-    fn push(&mut self, header: &Header, run: u32, state: State) -> Group {
+    fn push(&mut self, header: &Header, run: u32) -> Group {
         let &Header { id, slot, at, position, k, .. } = header;
         let (last, mut earlier) = (self.parking.last(), 0);
         let group = self.groups.update(id, last, |group| {
@@ -488,7 +582,7 @@ impl UnverifiedQueue {
         } else {
             self.parking.first().wrapping_sub(1)
         };
-        let shown = group.shown.count() as u8;
+        let (shown, state) = (group.shown.count() as u8, State::Fresh);
         self.parking.push(Parked { id, slot, earlier, run, at, position, shown, state });
         group
     }

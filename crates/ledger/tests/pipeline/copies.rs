@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use crate::rig::*;
 
 /// The set's fragments under another valid signature: the leader's key with another nonce.
-fn signed_again(set: &Set) -> Vec<Vec<u8>> {
+pub fn signed_again(set: &Set) -> Vec<Vec<u8>> {
     let mut secret = ExpandedSecretKey::from(&[1; 32]);
     secret.hash_prefix[0] ^= 1;
     let signature = raw_sign::<sha2::Sha512>(&secret, &set.root, &(&secret).into()).to_bytes();

@@ -4,6 +4,7 @@ mod ahead;
 mod conflicts;
 mod copies;
 mod data_alone;
+mod forger_search;
 mod forgers;
 mod lengths;
 mod memory;

@@ -1,12 +1,12 @@
 //! When parked packets leave the unverified queue, and when their room is given back.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use keelway_fragment::{Shape, offset};
-use keelway_intake::{Load, Outcome, Packet, Run};
-use keelway_types::Command;
+use keelway_intake::{Load, Outcome, Packet, Run, Worker};
+use keelway_types::{Command, Now};
 
 use crate::forgers::{bogus, bogus_groups, flooded_rig};
 use crate::rig::*;
@@ -81,24 +81,21 @@ fn spare_time_under_load_leaves_the_packets_that_are_not_ripe() {
     let mut rig = busy_rig();
     let checked = [Duration::ZERO, RIPE].map(|time| {
         wait(&mut rig, time);
-        rig.pipeline.worker.check_oldest(64, true, rig.now).packets
+        rig.pipeline.worker.check_parked(64, true, rig.now)
     });
     assert_eq!(checked, [0, 9]);
 }
 
 #[test]
-fn cells_that_are_needed_are_checked_if_the_savings_allow_and_else_turned_away() {
-    for (mut rig, outcome) in
-        [(Rig::new(), Outcome::BadSignature), (flooded_rig(), Outcome::TurnedAway)]
+fn cells_that_are_needed_are_checked_unless_the_node_is_under_pressure() {
+    for (load, outcome) in
+        [(Load::Busy, Outcome::BadSignature), (Load::Saturated, Outcome::TurnedAway)]
     {
-        let before = rig.pipeline.counters()[outcome];
+        let mut rig = Rig::new();
         let cells = feed_in_place(&mut rig, bogus(100, false));
         cells.is_needed.store(true, Relaxed);
-        wait(&mut rig, Duration::ZERO);
-        assert_eq!(
-            (rig.pipeline.counters()[outcome] - before, Arc::strong_count(&cells)),
-            (100, 1)
-        );
+        rig.pipeline.ingest(&[], rig.now, load);
+        assert_eq!((rig.pipeline.counters()[outcome], Arc::strong_count(&cells)), (100, 1));
     }
 }
 
@@ -145,7 +142,7 @@ fn altered_copies_that_came_first_are_settled_when_their_set_opens() {
 }
 
 #[test]
-fn packets_of_a_closed_slot_use_up_no_savings() {
+fn packets_of_a_closed_slot_use_up_no_checks() {
     let (sets, mut rig) = (block(11, &[Shape { k: 2, m: 2 }]), busy_rig());
     rig.pipeline.shared.command(vec![Command::Close { slot: 9 }]);
     let closed = block(9, &[Shape { k: 2, m: 2 }; 4_000]);
@@ -155,32 +152,15 @@ fn packets_of_a_closed_slot_use_up_no_savings() {
     rig.assert_delivered(&sets);
 }
 
-#[test]
-fn a_hopeless_flood_gets_no_spare_time_until_it_ends() {
-    let mut rig = Rig::new();
-    rig.feed(&bogus(20_000, false), Load::Saturated);
-    let shared = &rig.pipeline.shared;
-    let worth = [0, 20].map(|ms| shared.worth_checking(Duration::from_millis(ms)));
-    assert_eq!(worth, [None, Some(shared.unverified())]);
-}
-
 /// So many copies of each of a set's fragments, and no two with one root.
 fn altered(set: &Set, copies: u8) -> Vec<Vec<u8>> {
     let alter = |mask, real: &Vec<u8>| [&real[..200], &[real[200] ^ mask], &real[201..]].concat();
     (1..=copies).flat_map(|mask| set.fragments.iter().map(move |it| alter(mask, it))).collect()
 }
 
-/// One that has hashed more than its burst of altered copies.
-fn sampling_rig() -> Rig {
-    let mut rig = flooded_rig();
-    rig.feed(&altered(&block(13, &[EVEN])[0], 200), Load::Saturated);
-    assert_eq!(rig.pipeline.shared.worth_checking(rig.now.monotonic), None);
-    rig
-}
-
 #[test]
 fn in_a_flood_of_early_copies_only_a_sample_is_hashed() {
-    let (sets, mut rig) = (block(11, &[EVEN]), sampling_rig());
+    let (sets, mut rig) = (block(11, &[EVEN]), flooded_rig());
     rig.feed(&altered(&sets[0], 4), Load::Saturated);
     let before = rig.pipeline.counters();
     rig.feed(&sets[0].fragments, Load::Saturated);
@@ -195,7 +175,7 @@ fn in_a_flood_of_early_copies_only_a_sample_is_hashed() {
 
 #[test]
 fn a_sampled_set_with_no_packet_to_spare_gets_those_that_were_skipped() {
-    let (sets, mut rig) = (block(11, &[EVEN; 8]), sampling_rig());
+    let (sets, mut rig) = (block(11, &[EVEN; 8]), flooded_rig());
     for set in &sets {
         let copies = altered(set, 8);
         for (copies, real) in copies.chunks(16).zip(set.parity()) {
@@ -205,6 +185,53 @@ fn a_sampled_set_with_no_packet_to_spare_gets_those_that_were_skipped() {
         assert_eq!(rig.pipeline.counters().recoveries, u64::from(set.plan.key.index / 32 + 1));
     }
     rig.assert_delivered(&sets);
+}
+
+/// The worker stalls when it reads the packet of the set's trial, and another reads a flood meanwhile.
+#[test]
+fn a_set_outlasts_a_flood_while_the_worker_that_checks_it_has_no_core() {
+    struct Stalling(Vec<Vec<u8>>, Mutex<Option<Worker>>);
+    impl Run for Stalling {
+        fn count(&self) -> usize {
+            self.0.len()
+        }
+
+        fn packet(&self, at: usize) -> Packet<'_> {
+            let other = self.1.lock().unwrap().take();
+            if let Some(mut other) = other {
+                let flood = bogus(20_000, false);
+                let packets = Vec::from_iter(flood.iter().map(|it| from_network(it)));
+                other.step(&packets, Now::default(), Load::Saturated);
+            }
+            from_network(&self.0[at])
+        }
+
+        fn is_needed(&self) -> bool {
+            false
+        }
+    }
+    let (sets, mut rig) = (block(11, &[EVEN]), busy_rig());
+    let run = Arc::new(Stalling(sets[0].parity().to_vec(), Mutex::new(None)));
+    let (first, last) = (run.packets(), [from_network(&run.0[31])]);
+    let in_place = run.clone() as Arc<dyn Run>;
+    rig.pipeline.worker.step_in_place(&first[..31], Some(&in_place), rig.now, Load::Busy, || {});
+    *run.1.lock().unwrap() = Some(rig.pipeline.worker.clone());
+    rig.pipeline.ingest(&last, rig.now, Load::Busy);
+    assert!(rig.pipeline.counters()[Outcome::TurnedAway] > 0);
+    rig.send(&[]);
+    rig.assert_delivered(&sets);
+}
+
+/// Bug 11012.
+#[test]
+fn a_set_that_shows_every_second_position_is_found_in_the_sample() {
+    let (sets, mut rig) = (block(11, &[EVEN; 20]), flooded_rig());
+    for set in &sets {
+        rig.feed(&altered(set, 200), Load::Saturated);
+        rig.feed(&Vec::from_iter(set.fragments.iter().step_by(2).cloned()), Load::Saturated);
+    }
+    // The sample has under two of those positions in one set of 4,000.
+    assert!(rig.pipeline.counters().recoveries >= 18);
 }
 
 #[test]
@@ -225,7 +252,7 @@ fn trickle(rig: &mut Rig, packets: &[Vec<u8>], gap: Duration) -> u64 {
     for packet in packets {
         rig.now.monotonic += gap;
         rig.feed(std::slice::from_ref(packet), Load::Busy);
-        rig.pipeline.worker.check_oldest(64, true, rig.now);
+        rig.pipeline.worker.check_parked(64, true, rig.now);
     }
     rig.pipeline.counters()[Outcome::Accepted]
 }
@@ -236,7 +263,7 @@ fn a_set_that_comes_slowly_is_opened_only_once_it_can_be_recovered() {
     for packets in [sets[0].data(), sets[0].parity()] {
         let (mut rig, gap) = (busy_rig(), RIPE / 2);
         assert_eq!(trickle(&mut rig, &packets[..31], gap), 0);
-        assert_eq!(rig.pipeline.shared.worth_checking(rig.now.monotonic), Some(2));
+        assert_eq!(rig.pipeline.shared.unclaimed(), 2);
         assert_eq!(trickle(&mut rig, &packets[31..], gap), 32);
         wait(&mut rig, RIPE);
         rig.assert_delivered(&sets);
@@ -304,7 +331,7 @@ fn a_flood_that_is_spread_over_many_live_slots_gets_no_check_for_each() {
 
 /// Other workers take and release the port's cells at any moment.
 #[test]
-fn cells_that_are_needed_only_now_and_then_are_not_turned_away_while_checks_are_saved() {
+fn cells_that_are_needed_only_now_and_then_are_not_turned_away_without_pressure() {
     struct Wavering(Cells);
     impl Run for Wavering {
         fn count(&self) -> usize {

@@ -16,7 +16,6 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use keelway_intake::Checked;
 use keelway_pool::share_of;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -36,9 +35,8 @@ const WATCH_LAG_US: u64 = 900;
 /// One more helper is called for each so many unverified packets.
 const UNVERIFIED_PER_HELPER: usize = 512;
 /// The reader, the ledger and one more thread need a core each. Any others are spare.
-const BUSY_CORES: usize = 3;
-/// The other cores of a large machine are its validator's.
-const MOST_CHECKERS: usize = 5;
+const BUSY_CORES: usize = READER_AND_LEDGER + 1;
+const READER_AND_LEDGER: usize = 2;
 
 #[derive(Default)]
 struct Helper {
@@ -68,10 +66,8 @@ pub struct Wakeups {
     caught_up_us: AtomicU64,
     /// The packets that were worth a check when a worker last looked.
     unverified: AtomicUsize,
-    /// Whether most of the last checks that had waited passed. They are then no forger's, and every helper makes them.
-    checks_pass: AtomicBool,
     helpers: Vec<Helper>,
-    /// How many of them make those checks otherwise. A forger can always bring more, so this bounds what he takes.
+    /// How many of them make those checks in spare time. The others join in once the work is late.
     checkers: usize,
 }
 
@@ -85,16 +81,15 @@ impl Wakeups {
     }
 
     fn on_cores(workers: usize, cores: usize) -> io::Result<Self> {
-        let (sleeps_until_us, caught_up_us, unverified, checks_pass) = Default::default();
+        let (sleeps_until_us, caught_up_us, unverified) = Default::default();
         let spare_cores = cores.saturating_sub(BUSY_CORES);
         let helpers = (0..workers - 1).map(|number| Helper::new(number, spare_cores)).collect();
-        let checkers = spare_cores.clamp(1, MOST_CHECKERS);
+        let checkers = cores.saturating_sub(READER_AND_LEDGER).max(1);
         Ok(Self {
             reader: EventFd::new()?,
             sleeps_until_us,
             caught_up_us,
             unverified,
-            checks_pass,
             helpers,
             checkers,
         })
@@ -215,12 +210,7 @@ impl Wakeups {
 
     /// How many helpers should check so many packets.
     pub fn checkers_needed(&self, unverified: usize) -> usize {
-        let most = if self.checks_pass.load(Relaxed) { self.helpers.len() } else { self.checkers };
-        unverified.div_ceil(UNVERIFIED_PER_HELPER).min(most)
-    }
-
-    pub fn note_checks(&self, Checked { packets, accepted }: Checked) {
-        self.checks_pass.store(2 * accepted > packets, Relaxed);
+        unverified.div_ceil(UNVERIFIED_PER_HELPER).min(self.checkers)
     }
 
     /// Wakes so many helpers, and puts them on watch.
@@ -282,13 +272,9 @@ mod tests {
     }
 
     #[test]
-    fn every_helper_checks_only_while_the_checks_pass() {
-        let wakeups = Wakeups { checkers: 1, ..Wakeups::new(4).unwrap() };
-        let checkers = [0, 64, 0].map(|accepted| {
-            wakeups.note_checks(Checked { packets: 64, accepted });
-            wakeups.checkers_needed(8192)
-        });
-        assert_eq!(checkers, [1, 3, 1]);
+    fn every_spare_core_checks() {
+        let checkers = |cores| Wakeups::on_cores(12, cores).unwrap().checkers_needed(8192);
+        assert_eq!([2, 8, 13].map(checkers), [1, 6, 11]);
     }
 
     #[test]

@@ -299,19 +299,18 @@ impl WorkerThread {
         }
     }
 
-    /// Checks at `most` so many of the packets that have waited longest, and returns how many it did.
+    /// Checks at `most` so many parked packets, and returns how many it did.
     fn check(&mut self, most: usize, only_ripe: bool) -> usize {
-        if self.unverified == 0 && (only_ripe || self.reader.prefers_ring) {
+        if self.unverified == 0 && only_ripe {
             return 0;
         }
         // A helper may do nothing else for hours, and it tells the owner the length of a slot.
         self.worker.window = self.core.window();
-        let checked = self.worker.check_oldest(most, only_ripe, self.core.now());
-        if checked.packets > 0 {
-            self.core.wakeups.note_checks(checked);
+        let checked = self.worker.check_parked(most, only_ripe, self.core.now());
+        if checked > 0 {
             self.publish();
         }
-        checked.packets
+        checked
     }
 
     /// Wakes the threads that have work now. Returns whether the owner has work that is due.
@@ -329,9 +328,8 @@ impl WorkerThread {
         let deadline = owner.next_deadline();
         let to_measure = owner.measure_due().filter(|&due| due <= now).map(|_| owner.used_bytes());
         drop(owner);
-        let unverified = core.shared.worth_checking(now);
-        self.reader.prefers_ring = unverified.is_none();
-        let unverified = unverified.unwrap_or(0);
+        let unverified = core.shared.unclaimed();
+        self.reader.prefers_ring = core.shared.is_under_pressure();
         if let Some(used_before) = to_measure {
             let (mut memory, mut owner) = (core.room.measure(), core.shared.owner());
             // Otherwise what the sets have taken during a stall of this thread would be lent to them again.

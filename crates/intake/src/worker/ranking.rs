@@ -2,21 +2,23 @@
 //!
 //! A forger pays a packet for each position, and can pick all else: slots, repeats and addresses. So those count for nothing.
 //!
-//! Spare time goes down this order. So that a node without any still starves no set, packets also pay for checks:
-//! 16 positions pay for their own, and every 16 parked packets earn one more, which goes to the best of the rest.
-//! A check that passes is free.
+//! Spare time goes down this order. So that a node without any still starves no set, 16 positions pay for their own check,
+//! and fewer share an *allowance*. With n positions a check may use it until n/16 is spent, so forgeries leave the rest
+//! to sets that show more. A check that passes is free, and parked packets refill what failures have spent.
 
 use std::collections::VecDeque;
 
 use super::opened::Id;
 
-/// The packets that pay for one check. More positions than this rank no higher.
-const PRICE: usize = 16;
-/// Enough for the small sets of several workers' batches, until those have passed.
-const MOST_EARNED: usize = 512 * PRICE;
+/// More positions than this rank no higher.
+const RANKS: usize = 16;
+/// The parked packets that make up for one failed check. More checks would only take CPU from a node that lacks it.
+const PRICE: usize = 128;
+/// Each rank has a batch of the smallest sets beyond the one below it.
+const ALLOWANCE_PER_RANK: usize = 64 * PRICE;
 /// Older ones lose their rank, and wait like lone packets.
 const MOST_PER_RANK: usize = 1024;
-pub(super) const RANKING_BYTES: usize = PRICE * MOST_PER_RANK * size_of::<Candidate>();
+pub(super) const RANKING_BYTES: usize = RANKS * MOST_PER_RANK * size_of::<Candidate>();
 
 /// A group, or the packets of a group that have one root.
 #[derive(Clone, Copy)]
@@ -29,8 +31,7 @@ pub(super) struct Candidate {
 #[derive(Default)]
 pub(super) struct Ranking {
     /// By their positions, from 1, and then by age. Some have had their check since, or have a newer entry.
-    ranks: [VecDeque<Candidate>; PRICE],
-    /// What is missing from [`MOST_EARNED`].
+    ranks: [VecDeque<Candidate>; RANKS],
     spent: usize,
 }
 
@@ -40,7 +41,7 @@ impl Ranking {
     }
 
     pub fn add(&mut self, candidate: Candidate, positions: u32) {
-        let rank = &mut self.ranks[(positions as usize).clamp(1, PRICE) - 1];
+        let rank = &mut self.ranks[(positions as usize).clamp(1, RANKS) - 1];
         if rank.pop_back_if(|it| it.id == candidate.id).is_none() && rank.len() == MOST_PER_RANK {
             rank.pop_front();
         }
@@ -49,11 +50,13 @@ impl Ranking {
 
     /// The best candidate, and what its check costs. Without spare time, only one whose check is paid for.
     pub fn next(&mut self, has_spare_time: bool) -> Option<(Candidate, usize)> {
-        let rank = self.ranks.iter().rposition(|it| !it.is_empty())?;
-        let price = if has_spare_time || rank + 1 == PRICE { 0 } else { PRICE };
-        (self.spent + price <= MOST_EARNED).then_some(())?;
+        let positions = self.ranks.iter().rposition(|it| !it.is_empty())? + 1;
+        let price = if has_spare_time || positions == RANKS { 0 } else { PRICE };
+        if price > 0 && self.spent + price > positions * ALLOWANCE_PER_RANK {
+            return None;
+        }
         self.spent += price;
-        self.ranks[rank].pop_front().map(|it| (it, price))
+        self.ranks[positions - 1].pop_front().map(|it| (it, price))
     }
 
     /// For so many parked packets, or the price of a check that has passed or was not needed.

@@ -13,6 +13,7 @@ use keelway_peers::duty::WIRE_BYTES;
 use keelway_peers::{Counter, PeerIndex, Priority};
 
 use super::duty::{Duty, Quotas};
+use super::forwarding::ForwardingBudget;
 use super::leading::{DIRECT_BACKLOG, Turn};
 use super::liveness::{PROBE_AHEAD, PROBE_INTERVAL};
 use super::outlet::Outlet;
@@ -116,6 +117,7 @@ pub(super) struct Dispatcher<S> {
     pub outlet: Outlet,
     pub helpers: Vec<mpsc::SyncSender<Arc<Round>>>,
     pub quotas: Quotas,
+    pub forwarding: ForwardingBudget,
 }
 
 impl<S: Slots> Dispatcher<S> {
@@ -214,18 +216,36 @@ impl<S: Slots> Dispatcher<S> {
         let mut round = Round::new(routes.upload());
         self.shared.add_reports(&mut round, routes, now);
         if !routes.forward_to.is_empty() {
-            let forwarded = fragments.iter().filter(|it| it.0 != Duty::Late);
-            let datagrams = Vec::from_iter(forwarded.map(|it| Datagram::plain(it.1.bytes.clone())));
-            self.shared.forwarded.fetch_add(datagrams.len() as u64, Relaxed);
-            // They have no repair, so they can't wait. Observers and transfers make room for them.
-            let each = self.shared.queue.lock().waiting.times(routes).1;
-            self.shared.uplink.lock().charge(Priority::Feed, each * datagrams.len() as u32, now);
-            round.add_shared(datagrams, &routes.forward_to, false);
+            let forwarded = fragments.iter().filter(|it| it.0 != Duty::Late).map(|it| &it.1);
+            self.add_forwarded(&mut round, routes, forwarded, now);
         }
         routed.add_to(&mut round, routes, &self.slots);
         let is_due =
             || self.shared.queue.lock().waiting.due_at.is_some_and(|at| at <= self.shared.now());
         (round, has_own && is_due())
+    }
+
+    /// Spares and `forward-to` may have no repair, so their fragments can't wait. Observers and transfers make room.
+    fn add_forwarded<'a>(
+        &mut self,
+        round: &mut Round,
+        routes: &Routes,
+        fragments: impl Iterator<Item = &'a Relayed>,
+        now: Duration,
+    ) {
+        let each = self.shared.queue.lock().waiting.times(routes).1;
+        self.forwarding.note_duty(self.shared.uplink.lock().used(Priority::Duty), now);
+        let (sent, left_out): (Vec<_>, Vec<_>) =
+            fragments.partition(|it| self.forwarding.admits(it, each, now));
+        self.shared.forwarded.fetch_add(sent.len() as u64, Relaxed);
+        self.shared.uplink.lock().charge(Priority::Feed, each * sent.len() as u32, now);
+        let datagram = |it: &Relayed| Datagram::plain(it.bytes.clone());
+        round.add_shared(sent.into_iter().map(datagram), &routes.forward_to, false);
+        if !left_out.is_empty() {
+            self.shared.counters.add(Counter::RelayDropped, left_out.len());
+            let local = routes.forward_to.iter().copied().filter(|to| to.ip().is_loopback());
+            round.add_shared(left_out.into_iter().map(datagram), &Vec::from_iter(local), false);
+        }
     }
 
     /// Routes the host's fragments, behind those that have not come back in time.

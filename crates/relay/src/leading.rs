@@ -212,7 +212,7 @@ impl<T: Own> Leading<T> {
         }
     }
 
-    /// Second hops for those of these fragments that have just left for relays that hide theirs.
+    /// Second hops for those of these fragments that have just left for relays that hide theirs, or in heavy loss.
     pub fn understudies<'a>(
         &mut self,
         routed: &[(Hop, &'a T)],
@@ -222,8 +222,9 @@ impl<T: Own> Leading<T> {
         let understudy = |&(hop, fragment): &(Hop, &'a T)| {
             let ((key, position), list) = (fragment.place(), turn.routes.list.as_ref()?);
             let hides = |peer| self.silence.hides(&list.peer(peer).identity, now);
-            let (carrier, fitness) =
-                (hop.peer().filter(|&it| hides(it))?, |it| self.fitness(it, turn, now));
+            let carrier =
+                hop.peer().filter(|&it| hides(it) || turn.steers && self.near.is_lossy)?;
+            let fitness = |it| self.fitness(it, turn, now);
             let hop =
                 turn.routes.understudy(fragment_id(key, position), carrier, &fitness, &hides)?;
             let peer = list.peer(hop.peer()?);

@@ -27,6 +27,7 @@ mod dispatch;
 mod duty;
 mod echoes;
 mod feed;
+mod forwarding;
 mod lanes;
 mod late;
 mod leading;
@@ -337,7 +338,7 @@ impl Relay {
         let (outlet, quotas) = (new_outlet()?, Quotas::default());
         thread(0).spawn(|| {
             slots.place_thread();
-            Dispatcher { shared, slots, outlet, helpers, quotas }.run();
+            Dispatcher { shared, slots, outlet, helpers, quotas, forwarding: <_>::default() }.run();
         })?;
         Ok(Self(Arc::new(handle)))
     }

@@ -97,6 +97,8 @@ struct Probed {
     asked_at_ms: [u64; OPEN_PROBES],
     unanswered_since: Option<Duration>,
     round_trip: Option<Duration>,
+    /// Its last answer was to a second or later try.
+    needed_retry: bool,
 }
 
 /// What one node knows of the others' liveness. A peer is alive until it is found dead.
@@ -153,8 +155,10 @@ impl Liveness {
             let mut asked_at_ms = last.map_or([now_ms; _], |last| last.asked_at_ms);
             asked_at_ms.rotate_right(1);
             asked_at_ms[0] = now_ms;
-            self.probed
-                .insert(*peer, Probed { at: now, asked_at_ms, unanswered_since, round_trip });
+            let needed_retry = last.is_some_and(|last| last.needed_retry);
+            let probed =
+                Probed { at: now, asked_at_ms, unanswered_since, round_trip, needed_retry };
+            self.probed.insert(*peer, probed);
             let tag = self.secret.hash_one((peer, now_ms)) as u32;
             let probe = Probe { kind: *QUESTION, from: me.0, to: short(peer), tag, ticket: [0; _] };
             probes.push((index as PeerIndex, probe));
@@ -173,8 +177,9 @@ impl Liveness {
             && let Some(probed) = self.probed.get_mut(&peer)
             && let Some(asked_at_ms) = probed.asked_at_ms.into_iter().find(is_answered)
             && let asked_at = Duration::from_millis(asked_at_ms + 1)
-            && probed.unanswered_since.take_if(|since| *since <= asked_at).is_some()
+            && let Some(since) = probed.unanswered_since.take_if(|since| *since <= asked_at)
         {
+            probed.needed_retry = asked_at >= since + RETRY;
             probed.round_trip = Some(now.saturating_sub(asked_at));
             self.in_same_site.extend((now < asked_at + SAME_SITE).then_some(peer));
             return true;
@@ -185,6 +190,13 @@ impl Liveness {
     /// How long the last answer of `peer` took.
     pub fn round_trip(&self, peer: &PublicKey) -> Option<Duration> {
         self.probed.get(peer)?.round_trip
+    }
+
+    /// The share of round trips to live members that lose a probe or its answer.
+    pub(crate) fn loss(&self) -> f32 {
+        let answered = self.probed.values().filter(|it| it.round_trip.is_some());
+        answered.clone().filter(|it| it.needed_retry).count() as f32
+            / answered.count().max(1) as f32
     }
 
     /// Whether `peer` has ever answered so soon that it may share this node's link.

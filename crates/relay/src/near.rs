@@ -20,6 +20,8 @@ const RADII: [Duration; 2] = [Duration::from_millis(8), Duration::from_millis(25
 const MOST_BACKLOG: Duration = Duration::from_millis(3);
 /// The rings are drawn anew so often, as probes are answered.
 const RINGS_LAST: Duration = Duration::from_millis(100);
+/// If more round trips than this are lost, so are too many fragments on their two hops. That is 15% on each.
+const HEAVY_LOSS: f32 = 0.28;
 /// Two rounds of the most seats.
 const SLOTS_COUNTED: usize = 64;
 
@@ -46,6 +48,8 @@ pub(crate) struct Near {
     chosen: HashMap<u8, (u64, u32, Option<PeerIndex>)>,
     /// By slot, how many fragments each member has been given.
     given: BTreeMap<u64, HashMap<PeerIndex, u32>>,
+    /// Probes show heavy loss. No relay of the tree then steps in for a lost first hop, so each fragment needs two.
+    pub is_lossy: bool,
 }
 
 impl Near {
@@ -58,6 +62,7 @@ impl Near {
             return;
         }
         (self.made, self.rings) = (Some((list.clone(), now)), Default::default());
+        self.is_lossy = liveness.loss() > HEAVY_LOSS;
         let tree = list.tree(slot);
         // Members in the leader's own site answer soonest, but may fill the link that its own sends need.
         let own = me.address.ip();

@@ -33,6 +33,7 @@ const SAME_SITE: Duration = Duration::from_micros(1500);
 
 /// So many of the last probes to a peer can still be answered.
 const OPEN_PROBES: usize = 8;
+const ROUND_TRIPS_KEPT: usize = 3;
 
 /// A probe is known by its length.
 pub const PROBE_BYTES: usize = 64;
@@ -96,7 +97,8 @@ struct Probed {
     /// When the last probes left, newest first.
     asked_at_ms: [u64; OPEN_PROBES],
     unanswered_since: Option<Duration>,
-    round_trip: Option<Duration>,
+    /// How long its last answers took, newest first.
+    round_trips: [Option<Duration>; ROUND_TRIPS_KEPT],
     /// Its last answer was to a second or later try.
     needed_retry: bool,
 }
@@ -149,15 +151,15 @@ impl Liveness {
             if peer == me || last.is_some_and(|last| now < last.at + wait) {
                 continue;
             }
-            let (unanswered_since, round_trip) =
-                (silent_since.or(Some(now)), last.and_then(|last| last.round_trip));
+            let unanswered_since = silent_since.or(Some(now));
+            let round_trips = last.map(|last| last.round_trips).unwrap_or_default();
             let now_ms = now.as_millis() as u64;
             let mut asked_at_ms = last.map_or([now_ms; _], |last| last.asked_at_ms);
             asked_at_ms.rotate_right(1);
             asked_at_ms[0] = now_ms;
             let needed_retry = last.is_some_and(|last| last.needed_retry);
             let probed =
-                Probed { at: now, asked_at_ms, unanswered_since, round_trip, needed_retry };
+                Probed { at: now, asked_at_ms, unanswered_since, round_trips, needed_retry };
             self.probed.insert(*peer, probed);
             let tag = self.secret.hash_one((peer, now_ms)) as u32;
             let probe = Probe { kind: *QUESTION, from: me.0, to: short(peer), tag, ticket: [0; _] };
@@ -180,7 +182,8 @@ impl Liveness {
             && let Some(since) = probed.unanswered_since.take_if(|since| *since <= asked_at)
         {
             probed.needed_retry = asked_at >= since + RETRY;
-            probed.round_trip = Some(now.saturating_sub(asked_at));
+            probed.round_trips.rotate_right(1);
+            probed.round_trips[0] = Some(now.saturating_sub(asked_at));
             self.in_same_site.extend((now < asked_at + SAME_SITE).then_some(peer));
             return true;
         }
@@ -189,12 +192,17 @@ impl Liveness {
 
     /// How long the last answer of `peer` took.
     pub fn round_trip(&self, peer: &PublicKey) -> Option<Duration> {
-        self.probed.get(peer)?.round_trip
+        self.probed.get(peer)?.round_trips[0]
+    }
+
+    /// The least that its last few answers took. One pause of this node makes a whole burst of answers late.
+    pub(crate) fn distance(&self, peer: &PublicKey) -> Option<Duration> {
+        self.probed.get(peer)?.round_trips.into_iter().flatten().min()
     }
 
     /// The share of round trips to live members that lose a probe or its answer.
     pub(crate) fn loss(&self) -> f32 {
-        let answered = self.probed.values().filter(|it| it.round_trip.is_some());
+        let answered = self.probed.values().filter(|it| it.round_trips[0].is_some());
         answered.clone().filter(|it| it.needed_retry).count() as f32
             / answered.count().max(1) as f32
     }

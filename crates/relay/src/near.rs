@@ -71,7 +71,7 @@ impl Near {
                 || liveness.is_in_same_site(&peer.identity)
         };
         for &peer in tree.members().iter().filter(|&&it| !shares_link(list.peer(it))) {
-            let Some(round_trip) = liveness.round_trip(&list.peer(peer).identity) else { continue };
+            let Some(round_trip) = liveness.distance(&list.peer(peer).identity) else { continue };
             for (ring, _) in self.rings.iter_mut().zip(RADII).filter(|it| round_trip <= it.1) {
                 let start = ring.last().map_or(0.0, |it| it.1);
                 ring.push((peer, start + tree.share_as_substitute(peer)));

@@ -277,3 +277,39 @@ fn no_member_in_the_leaders_own_site_is_a_near_relay_even_once_it_answers_late()
     let took = |turn, member| if turn == 0 && member < 10 { MS / 2 } else { 4 * MS };
     assert_eq!(named_near(|it| it as u8, took), BTreeSet::from_iter(10..20));
 }
+
+/// Member 0 probes for 1.2 s. `delay_ms` gives what an answer takes beyond its round trip, or `None` if it is lost.
+/// Returns how many of a set's positions it then sends to near relays, and how many to a second relay too.
+fn first_set(mut delay_ms: impl FnMut(u32) -> Option<u32>) -> (usize, usize) {
+    let ((list, routes), schedule) = (cluster(MEMBERS, 0), |_| Some(identity(0)));
+    let (mut leading, mut turn) = (Leading::default(), Turn::new(&routes, &schedule));
+    let mut answers = Vec::new();
+    for (ms, now) in (0..1190).map(|ms| (ms, ms * MS)) {
+        for (to, probe) in leading.liveness.due(&list, &identity(0), now) {
+            let answer = probe.answer(&identity(to)).unwrap();
+            answers.extend(delay_ms(ms).map(|more| (ms + round_trip_ms(to) + more, answer)));
+        }
+        for (_, answer) in answers.extract_if(.., |it| it.0 <= ms) {
+            leading.liveness.on_answer(&answer, now);
+        }
+    }
+    let set = Vec::from_iter((0..64).map(|at| Fragment(SetKey { slot: 0, index: 0 }, at)));
+    let send = |it| Some((leading.send(it, &mut turn, 1190 * MS)?, it));
+    let routed = Vec::from_iter(set.iter().filter_map(send));
+    let near = routed.iter().filter(|it| it.0.peer() < Some(FIRST_FAR)).count();
+    (near, leading.understudies(&routed, &turn, 1190 * MS).len())
+}
+
+/// Bug 10308.
+#[test]
+fn a_leader_that_was_paused_during_its_last_probes_still_knows_who_is_near() {
+    assert_eq!(first_set(|ms| Some(if ms >= 1000 { 40 } else { 0 })), (64, 0));
+}
+
+/// Bug 10361. A tenth on each hop loses 19% of the round trips, and three tenths lose 51%.
+#[test]
+fn each_fragment_gets_two_relays_from_the_start_only_if_probes_show_heavy_loss() {
+    let mut rng = StdRng::seed_from_u64(3);
+    let doubled = [0.19, 0.51].map(|loss| first_set(|_| (!rng.random_bool(loss)).then_some(0)).1);
+    assert_eq!(doubled, [0, 64]);
+}

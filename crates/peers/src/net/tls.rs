@@ -327,7 +327,7 @@ impl Endpoint {
         if let Some(lapse) = self.lapse() {
             return Err(io::Error::other(format!("this node's delegation {lapse}")));
         }
-        tune(&stream)?;
+        stream.set_nodelay(true)?;
         let name = ServerName::from(stream.peer_addr()?.ip());
         let buffer = if protocol == Protocol::Transfer { TRANSFER_READ_BYTES } else { UNBUFFERED };
         let stream = BufReader::with_capacity(buffer, stream);
@@ -360,7 +360,7 @@ impl Endpoint {
     /// Runs the handshake on an incoming connection. The caller decides whether to serve the key
     /// that it returns. Has no timeout.
     pub async fn answer(&self, stream: TcpStream) -> io::Result<Connection> {
-        tune(&stream)?;
+        stream.set_nodelay(true)?;
         let has_one_seat = self.one_seat.lock().is_some();
         let acceptor = if has_one_seat { &self.acceptor } else { &self.acceptor_with_seats };
         let stream = acceptor.accept(BufReader::with_capacity(UNBUFFERED, stream)).await?;
@@ -382,14 +382,6 @@ impl Endpoint {
         let (key, (sender, receiver)) = (connection.key, connection.split());
         Ok((key, sender, receiver))
     }
-}
-
-/// Most calls and answers are a few packets, which TCP sends again only after a timeout. If that doubled each time, a
-/// link that loses a third of its packets would often keep them for seconds.
-fn tune(stream: &TcpStream) -> io::Result<()> {
-    // It only gains speed, and a sandbox may lack it.
-    _ = socket2::SockRef::from(stream).set_tcp_thin_linear_timeouts(true);
-    stream.set_nodelay(true)
 }
 
 const FIRST_VERSION_WITH_SEATS: u16 = 4;

@@ -69,9 +69,8 @@ fn a_member_that_loses_a_quarter_of_its_packets_keeps_up_as_it_does_with_the_tre
     assert_keeps_up_with_the_tree("--lossy-nodes 25");
 }
 
-/// Bug 10361, which is open.
+/// Bug 10361.
 #[test]
-#[should_panic(expected = "later than the tree")]
 fn near_relays_are_as_quick_as_the_tree_when_every_hop_loses_three_tenths() {
     assert_keeps_up_with_the_tree("--loss 30");
 }

@@ -16,8 +16,6 @@ use crate::route::Routes;
 
 /// The longest round trips of each ring. A ring gets what the one before it has no room for.
 const RADII: [Duration; 2] = [Duration::from_millis(8), Duration::from_millis(25)];
-/// A smaller ring can't carry enough of a set to recover it. Each of its members would only lose several positions at once.
-const LEAST_MEMBERS: usize = 6;
 /// A relay gets no new run while its upload is further behind than this.
 const MOST_BACKLOG: Duration = Duration::from_millis(3);
 /// The rings are drawn anew so often, as probes are answered.
@@ -79,7 +77,6 @@ impl Near {
                 ring.push((peer, start + tree.share_as_substitute(peer)));
             }
         }
-        self.rings.iter_mut().filter(|ring| ring.len() < LEAST_MEMBERS).for_each(Vec::clear);
     }
 
     /// `None` leaves the fragment to the tree. One that `is_trial` may as well go to an untried member.

@@ -4,6 +4,7 @@ Input: four members, each listed with upload=32Mbit. One has two `forward-to` ad
 fragments nearly fill that, and its duty takes a third.
 
 Right: over the run, it sends no more than its upload. control=1: it forwards to one address.
+With addresses=5, even the data without its parity is more than the upload.
 """
 
 from asyncio import gather
@@ -22,7 +23,9 @@ async def case(net):
     net.schedule(lambda slot: leader.key)
     # What goes to a loopback address takes no upload.
     run_ip("address add 10.81.2.1/32 dev lo")
-    member.flags["forward_to"] = ["10.81.2.1:8002", "10.81.2.1:8003"][: 1 if CONTROL else 2]
+    member.flags["forward_to"] = [
+        f"10.81.2.1:{8002 + n}" for n in range(1 if CONTROL else opt("addresses", 2))
+    ]
     first = net.tip()
     blocks = [net.block(first + n, sets=8, k=32) for n in range(20)]
     await net.start(members)

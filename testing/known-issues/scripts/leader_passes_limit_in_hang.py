@@ -14,11 +14,11 @@ from rigs.basics import CONTROL
 from rigs.disks import FreezingDisk
 from rigs.load import Api, Net, Sets, opt
 
-FIRST, SEATS, LIMIT, SLOTS = 20_000, 16, opt("memory", 350), opt("slots", 2400)
+FIRST, SEATS, LIMIT, SLOTS = 20_000, 16, opt("memory", 350), opt("slots", 3500)
 
 net = Net(cluster=True, first=FIRST // SEATS + 20, epoch=30_000, lead_in=0)
-net.args += ["--proposers", str(SEATS), "--log-limit", "1GiB", "--window-ahead", "3000"]
-net.args += ["--memory-limit", f"{LIMIT}MiB"]
+net.args += ["--proposers", str(SEATS), "--log-limit", "1GiB", "--window-ahead", "4000"]
+net.args += ["--memory-limit", f"{LIMIT}MiB", "--window-behind", "1400"]
 node = net.nodes[0]
 place = SimpleNamespace(folder=Path(net.dir), process=None)
 
@@ -33,7 +33,7 @@ def submit(api, slot, sets):
 with FreezingDisk(place, 1400) as disk:
     node.dir = str(place.data)
     net.up()
-    place.process, api, slots = node.p, Api(node.sock), iter(range(FIRST, FIRST + 3200))
+    place.process, api, slots = node.p, Api(node.sock), iter(range(FIRST, FIRST + 4200))
     while node.rss() < LIMIT * 7 / 8 and (slot := next(slots)) < FIRST + SLOTS:
         submit(api, slot, 3)
     before, end = node.rss(), time.monotonic() + 5

@@ -122,6 +122,11 @@ impl<T> FairQueue<T> {
         }
     }
 
+    /// Who pays for this slot.
+    pub fn payer_of(&self, slot: u64) -> Payer {
+        self.payers.of(slot)
+    }
+
     /// Lets past packets and costs fade, up to this monotonic time. Returns how often they were halved.
     pub fn advance(&mut self, now: Duration) -> u32 {
         let more = (now.as_millis() / HALF_LIFE.as_millis()).saturating_sub(self.halvings);

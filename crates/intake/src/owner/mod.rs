@@ -8,6 +8,7 @@ mod account;
 mod admission;
 mod aside;
 mod backlog;
+mod filing_pace;
 mod gather;
 mod host;
 mod invariants;
@@ -390,6 +391,11 @@ impl Owner {
         self.sets.bytes()
     }
 
+    /// The part of those that may be lent to others, since sets would still live long enough without it.
+    pub fn stale_bytes(&self) -> usize {
+        self.sets.stale_bytes()
+    }
+
     /// The monotonic time by which a worker must take a step, even with no packet. It may be past.
     pub fn next_deadline(&self) -> Option<Duration> {
         let quiet = self.sets.summaries.iter().filter_map(|shard| shard.next_timer).min();
@@ -419,7 +425,7 @@ impl Owner {
 
     /// Credits each slot with the packets that this batch has accepted.
     pub(crate) fn advance(&mut self, now: Duration) {
-        self.reports.queue.advance(now);
+        self.reports.advance(now);
         if let halvings @ 1.. = self.recoverable.advance(now) {
             self.sets.fade(halvings);
         }

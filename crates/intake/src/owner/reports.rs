@@ -7,6 +7,7 @@ use std::time::Duration;
 use keelway_fragment::SetKey;
 use keelway_types::{FairQueue, Pace, Report};
 
+use super::filing_pace::{FilingPace, REPORTS_PER_TURN};
 use crate::shard::{ShardSet, Shards, shard_of};
 
 /// What a packet pays for, in bytes of reports. One of a 32:32 set costs about half of it.
@@ -102,18 +103,42 @@ pub(super) struct Reports {
     pub holds_up_drops: bool,
     /// For the slots that cost more than their packets pay for.
     pace: Pace,
-    /// When reports were last taken at that pace.
+    filing: FilingPace,
+    /// When reports were last taken at those paces.
     paced_at: Option<Duration>,
     /// Since when reports have been left waiting.
     waiting_since: Option<Duration>,
 }
 
 impl Reports {
-    pub fn push(&mut self, slot: u64, mut batch: Vec<Queued>) {
+    pub fn push(&mut self, slot: u64, batch: Vec<Queued>) {
+        self.filing.note_queued(&self.queue, slot, batch.len());
+        if batch.len() <= REPORTS_PER_TURN || !self.is_spread_out(slot) {
+            return self.push_turn(slot, batch);
+        }
+        let mut reports = batch.into_iter().peekable();
+        while reports.peek().is_some() {
+            let mut turn = Vec::from_iter(reports.by_ref().take(REPORTS_PER_TURN));
+            // A rival is judged together with its set.
+            let last = turn.last().map(Queued::key);
+            turn.extend(std::iter::from_fn(|| reports.next_if(|it| Some(it.key()) == last)));
+            self.push_turn(slot, turn);
+        }
+    }
+
+    /// Lets past packets and costs fade, up to this monotonic time.
+    pub fn advance(&mut self, now: Duration) {
+        if let halvings @ 1.. = self.queue.advance(now) {
+            self.filing.fade(halvings);
+        }
+    }
+
+    fn push_turn(&mut self, slot: u64, mut batch: Vec<Queued>) {
         self.queue.charge(slot, filing_cost(reports_in(&batch)));
         let has_set = reports_in(&batch).any(|it| matches!(it, Report::Recovered { .. }));
         if has_set && self.queue.cost_per_arrival(slot) > SAVED_UP_PRICE {
             batch.insert(0, Report::SavedUp { slot }.into());
+            self.filing.note_queued(&self.queue, slot, 1);
         }
         self.note_forced(slot, forced_bytes(&batch).cast_signed());
         self.drops += drops_in(&batch);
@@ -162,16 +187,25 @@ impl Reports {
     /// When the next batch may be taken, and its slot.
     pub fn next(&self) -> Option<(Duration, u64)> {
         let paced = self.pace.due(Pace::SPARE_BURST);
-        let due = |slot| Some(if self.is_paced(slot) { paced } else { Duration::ZERO });
+        let due = |slot| {
+            let by_bytes = self.is_paced(slot).then_some(paced);
+            let by_count = self.is_spread_out(slot).then(|| self.filing.due());
+            Some(by_bytes.max(by_count).unwrap_or_default())
+        };
         self.queue.next_due(self.paced_at.unwrap_or_default(), due)
     }
 
     /// Drops enter the queue whether or not there is room. Waiting must not let them fill it.
+    fn may_wait(&self) -> bool {
+        self.paced_at.is_some() && !self.holds_up_drops && self.queue.cost() < self.limit / 2
+    }
+
     fn is_paced(&self, slot: u64) -> bool {
-        self.paced_at.is_some()
-            && !self.holds_up_drops
-            && self.queue.cost() < self.limit / 2
-            && self.queue.cost_per_packet(slot) > PRICE
+        self.may_wait() && self.queue.cost_per_packet(slot) > PRICE
+    }
+
+    fn is_spread_out(&self, slot: u64) -> bool {
+        self.may_wait() && self.filing.applies_to(&self.queue, slot)
     }
 
     /// Takes batches until they reach `bytes`, and fills their places with the news of their sets.
@@ -183,10 +217,13 @@ impl Reports {
     ) -> Vec<Vec<Report>> {
         let (now, mut taken) = (paced_at.unwrap_or_default(), 0);
         self.paced_at = paced_at;
+        self.filing.review(&self.queue, now);
         let next = || {
             let (_, slot) = self.next().filter(|&(due, _)| due <= now && taken < bytes)?;
             let is_paced = self.is_paced(slot);
+            let spread_from = self.charged_from().filter(|_| self.is_spread_out(slot));
             let (queued_bytes, batch) = self.queue.pop_of(slot)?;
+            self.filing.note_taken(batch.len(), spread_from);
             let charged = queued_bytes + filing_cost(reports_in(&batch));
             self.note_forced(slot, -forced_bytes(&batch).cast_signed());
             self.drops -= drops_in(&batch);
@@ -223,9 +260,12 @@ impl Reports {
     }
 
     fn spend(&mut self, bytes: usize) {
-        let Some(now) = self.paced_at else { return };
-        let since = self.waiting_since.unwrap_or(now).max(now.saturating_sub(LONGEST_MADE_UP));
-        self.pace.charge(bytes, since);
+        self.charged_from().inspect(|&since| self.pace.charge(bytes, since));
+    }
+
+    fn charged_from(&self) -> Option<Duration> {
+        let now = self.paced_at?;
+        Some(self.waiting_since.unwrap_or(now).max(now.saturating_sub(LONGEST_MADE_UP)))
     }
 }
 

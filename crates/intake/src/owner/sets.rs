@@ -33,6 +33,8 @@ use crate::shard::{
 const LEAST_LIFE: Duration = Duration::from_millis(150);
 /// Slots that are over their share must leave sets this long to live, which leaves the others some memory.
 const SAFE_LIFE: Duration = Duration::from_millis(175);
+/// While sets live this long, half of their memory still leaves each over twice the least life.
+const LONG_LIFE: Duration = Duration::from_millis(750);
 /// In a flood of new sets, a slot opens more only if it holds no more than this for each recent packet. A
 /// set with one fragment takes more, and one with two takes less.
 const BYTES_PER_PACKET: usize = 1920;
@@ -163,6 +165,11 @@ impl Sets {
     /// The part of those in the host's sets.
     pub fn hosts_bytes(&self) -> usize {
         self.bytes[Keep::ForHost as usize]
+    }
+
+    pub fn stale_bytes(&self) -> usize {
+        let lives_long = self.has_set_of_age(LONG_LIFE, self.batch_ended);
+        usize::from(lives_long) * self.bytes[Keep::WhileYoung as usize] / 2
     }
 
     /// The bytes of all others, and what the host's sets leave them of `limit_bytes`.

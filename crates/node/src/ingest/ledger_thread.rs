@@ -244,7 +244,8 @@ impl LedgerThread {
             }
             self.unlinked.offer(self.ledger.take_unlinked());
             core.room.note_rows(self.ledger.sequencer().rows_in_use());
-            self.ledger.offer_cache_loan(core.room.spare_for_cache());
+            let stale_bytes = core.shared.owner().stale_bytes();
+            self.ledger.offer_cache_loan(core.room.spare_for_cache(stale_bytes));
             let feed = core.feed.clone();
             self.once_durable(
                 self.ledger.end_of_due_records(),

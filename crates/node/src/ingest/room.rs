@@ -131,9 +131,13 @@ impl Room {
     }
 
     /// How much the log's cache may borrow: unused rows cover the loan, and it leaves the sets as much free.
-    pub fn spare_for_cache(&self) -> usize {
+    /// What they hold in `stale_bytes` counts as free, or a leader who finishes no set would end the loan.
+    pub fn spare_for_cache(&self, stale_bytes: usize) -> usize {
         let lent = self.cache_loan_bytes.load(Relaxed);
-        let free = self.measure().free_bytes.map_or(0, |free| lent.saturating_add_signed(free));
+        let free = self
+            .measure()
+            .free_bytes
+            .map_or(0, |free| (lent + stale_bytes).saturating_add_signed(free));
         CACHE_LOAN_BYTES.min(self.unused_row_bytes()).min(free / 2)
     }
 
@@ -208,14 +212,15 @@ mod tests {
     #[test]
     fn the_cache_borrows_only_free_memory_and_unused_rows_which_the_sets_then_lack() {
         let plan = MemoryPlan::new(&Settings::default()).unwrap();
-        assert_eq!(Room::new(plan, 1 << 20).spare_for_cache(), 0);
+        assert_eq!(Room::new(plan, 1 << 20).spare_for_cache(0), 0);
+        assert_eq!(Room::new(plan, 1 << 20).spare_for_cache(16 << 30), CACHE_LOAN_BYTES);
         let room = Room::new(plan, 16 << 30);
         let before = room.measure().reserved_bytes;
         room.note_cache_loan(CACHE_LOAN_BYTES);
         assert_eq!(room.measure().reserved_bytes, before - CACHE_LOAN_BYTES);
-        assert_eq!(room.spare_for_cache(), CACHE_LOAN_BYTES);
+        assert_eq!(room.spare_for_cache(0), CACHE_LOAN_BYTES);
         room.note_rows(plan.sets.rows);
-        assert_eq!(room.spare_for_cache(), 0);
+        assert_eq!(room.spare_for_cache(0), 0);
     }
 
     #[test]

@@ -442,6 +442,7 @@ impl Owner {
         self.keep_within_pool(now, &mut released);
         released.sets.extend(self.sets.take_forgotten());
         self.sets.batch_ended = now;
+        self.sets.find_median();
         self.review_shares();
         released
     }
@@ -460,7 +461,14 @@ impl Owner {
 
     /// A dropped set's witnesses keep their pages until the drop is logged. So if drops did not wait for the
     /// log, each would call for the next, until no set was left and no slot had room for its reports.
+    ///
+    /// For the same reason, a young set is not dropped for the first few MB of drops that wait.
     fn must_drop(&self, now: Duration) -> bool {
+        let waiting_drops = usize::from(self.reports.drops > 0) * self.reports.forced;
+        let spared_bytes = self.sets.limit_bytes + waiting_drops.min(2 * SLACK_BYTES);
+        if self.sets.bytes() <= spared_bytes && self.sets.is_oldest_young(now) {
+            return false;
+        }
         match self.reports.is_behind_with_drops() {
             true => {
                 self.sets.bytes()

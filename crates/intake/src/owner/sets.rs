@@ -103,6 +103,8 @@ pub(crate) struct Sets {
     pub(super) payers: Payers,
     /// The payers that have an incomplete set.
     pub(super) holders: HashMap<Payer, Held>,
+    /// Of what those hold, while the memory [is crowded](Self::is_crowded).
+    median_bytes: Option<usize>,
     /// The payers with a recent cost.
     pub(super) spenders: HashMap<Payer, Spending>,
     /// How often those costs have been halved.
@@ -258,9 +260,20 @@ impl Sets {
         slots.map(|it| self.held_with(it).bytes.min(earned(it))).sum::<usize>() >= short
     }
 
-    /// What a slot holds, where 1 is the average of those that hold anything.
+    /// What a slot holds, where 1 is the average of those that hold anything, or their median if that is less.
+    /// Otherwise one honest slot with many late sets would make room for each liar to take half as much as the average.
     pub fn relative_bytes(&self, slot: u64) -> f32 {
-        (self.held_with(slot).bytes * self.holders.len()) as f32 / (self.bytes() + 1) as f32
+        let average = self.bytes() / self.holders.len().max(1);
+        let usual = self.median_bytes.map_or(average, |median| median.min(average));
+        self.held_with(slot).bytes as f32 / (usual + 1) as f32
+    }
+
+    /// Call it at the end of each batch.
+    pub(super) fn find_median(&mut self) {
+        self.median_bytes = (self.is_crowded() && !self.holders.is_empty()).then(|| {
+            let mut held = Vec::from_iter(self.holders.values().map(|it| it.bytes));
+            *held.select_nth_unstable(self.holders.len() / 2).1
+        });
     }
 
     /// Whether, in a flood of new sets, most of this slot's have only one fragment.
@@ -331,6 +344,11 @@ impl Sets {
         let least_life = if self.is_replay { Duration::ZERO } else { LEAST_LIFE };
         self.bytes() > self.limit_bytes
             || (others > short_from(unpinned) && self.has_set_of_age(least_life, now))
+    }
+
+    /// Whether the next set to go has not had the time that an honest one needs.
+    pub fn is_oldest_young(&self, now: Duration) -> bool {
+        !self.is_replay && !self.has_set_of_age(LEAST_LIFE, now)
     }
 
     /// A set's other packets may still wait in the sockets, so its life lasts that much longer.

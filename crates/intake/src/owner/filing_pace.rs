@@ -10,12 +10,14 @@ use foldhash::HashMap;
 use keelway_types::{FairQueue, LeakyBucket, Payer};
 
 /// A longer batch from the workers is queued in parts, if it is paced.
-pub(super) const REPORTS_PER_TURN: usize = 32;
+pub(super) const REPORTS_PER_TURN: usize = 16;
 /// So that they take about a third of the ledger's time.
 const TIME_PER_REPORT: Duration = Duration::from_micros(30);
-const BURST: Duration = TIME_PER_REPORT.saturating_mul(REPORTS_PER_TURN as u32);
-/// For each so many reports that wait, the pace rises by its usual rate. So a report waits for about 15 ms at most.
-const WAITING_PER_RATE: usize = 512;
+const BURST: Duration = Duration::from_millis(1);
+/// Only the part of a commit past this is made up for. Otherwise each long step would earn a longer one.
+const USUAL_STEP: Duration = Duration::from_millis(4);
+/// For each so many reports that wait, the pace rises by its usual rate. So a report waits for about 30 commits at most.
+const WAITING_PER_RATE: usize = 1024;
 /// A payer may have lately had so many reports, of any size. That is about 600 a second.
 const FREE_REPORTS: usize = 128;
 /// Sets that take over four packets for each report are never small, and nor are any over half as large as the largest.
@@ -57,11 +59,11 @@ impl FilingPace {
         self.waiting += reports;
     }
 
-    /// `paced_at` is the time at which to charge them, if they were paced.
-    pub fn note_taken(&mut self, reports: usize, paced_at: Option<Duration>) {
+    /// If they were paced, `waited_from` is when reports began to wait.
+    pub fn note_taken(&mut self, reports: usize, waited_from: Option<Duration>, now: Duration) {
         let rates = 1 + self.waiting / WAITING_PER_RATE;
         let time = TIME_PER_REPORT * reports as u32 / rates as u32;
-        paced_at.inspect(|&now| self.bucket.charge(time, now));
+        waited_from.inspect(|&since| self.bucket.charge(time, now.min(since + USUAL_STEP)));
         self.waiting -= reports;
     }
 

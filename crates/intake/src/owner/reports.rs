@@ -223,7 +223,7 @@ impl Reports {
             let is_paced = self.is_paced(slot);
             let spread_from = self.charged_from().filter(|_| self.is_spread_out(slot));
             let (queued_bytes, batch) = self.queue.pop_of(slot)?;
-            self.filing.note_taken(batch.len(), spread_from);
+            self.filing.note_taken(batch.len(), spread_from, now);
             let charged = queued_bytes + filing_cost(reports_in(&batch));
             self.note_forced(slot, -forced_bytes(&batch).cast_signed());
             self.drops -= drops_in(&batch);

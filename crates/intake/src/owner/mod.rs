@@ -465,8 +465,10 @@ impl Owner {
     /// For the same reason, a young set is not dropped for the first few MB of drops that wait.
     fn must_drop(&self, now: Duration) -> bool {
         let waiting_drops = usize::from(self.reports.drops > 0) * self.reports.forced;
-        let spared_bytes = self.sets.limit_bytes + waiting_drops.min(2 * SLACK_BYTES);
-        if self.sets.bytes() <= spared_bytes && self.sets.is_oldest_young(now) {
+        let held_bytes = self.sets.bytes() + self.report_bytes();
+        if held_bytes <= self.pool_bytes + waiting_drops.min(2 * SLACK_BYTES)
+            && self.sets.is_oldest_young(now)
+        {
             return false;
         }
         match self.reports.is_behind_with_drops() {

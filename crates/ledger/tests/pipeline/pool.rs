@@ -59,6 +59,19 @@ fn a_block_whose_parity_comes_last_borrows_free_memory_and_gives_it_back() {
     assert_eq!(rig.drops(DropReason::Pressure).first(), Some(&(11, 0)));
 }
 
+/// Bug 12403.
+#[test]
+fn memory_is_measured_as_sets_grow_long_before_they_take_a_quarter_of_their_part() {
+    let mut rig = rig_with(400 * MIB);
+    measure(&rig, 0);
+    let is_due = |rig: &Rig| rig.pipeline.shared.owner().measure_due().is_some();
+    assert!(!is_due(&rig));
+    block(9, &[EVEN; 200]).iter().for_each(|set| work(&mut rig, &set.fragments, Duration::ZERO));
+    assert!(is_due(&rig));
+    measure(&rig, 0);
+    assert!(!is_due(&rig));
+}
+
 #[test]
 fn old_sets_that_pin_pages_go_once_the_process_needs_them_and_young_sets_stay() {
     let (mut rig, pins, honest) =

@@ -306,7 +306,7 @@ impl Sets {
         let limit = self.others_within(self.limit_bytes).1;
         // The packets of its finished sets pay too, but only half, since some of those sets were dropped.
         let paid = (packets / 2).max(held.fragments()) * BYTES_PER_PACKET;
-        held.bytes > paid.max(self.few_of(limit)) && self.is_flooded(limit / 3 * 2)
+        held.bytes > paid.max(self.few_of(limit)) && self.is_flooded(limit)
     }
 
     /// Whether the host, repair or the network has not yet opened all the sets that it may.
@@ -329,11 +329,13 @@ impl Sets {
         limit_bytes / self.payers.slot_length.scale(FEW_ONE_IN) as usize
     }
 
-    /// Whether there are so many sets that their first fragments alone fill `bytes`. Until then, an honest
-    /// slot with one early fragment in each set is not mistaken for a liar's.
-    fn is_flooded(&self, bytes: usize) -> bool {
+    /// Whether there are so many sets that their first fragments fill two thirds of what their other fragments
+    /// leave of `limit_bytes`. Until then, an honest slot with one early fragment in each set is not mistaken for a liar's.
+    fn is_flooded(&self, limit_bytes: usize) -> bool {
         let sets: usize = self.summaries.iter().map(|shard| shard.young_sets).sum();
-        sets * (INCOMPLETE_OVERHEAD_BYTES + FRAGMENT_CELL_BYTES) > bytes
+        let first_bytes = sets * (INCOMPLETE_OVERHEAD_BYTES + FRAGMENT_CELL_BYTES);
+        let other_bytes = self.bytes[Keep::WhileYoung as usize].saturating_sub(first_bytes);
+        first_bytes > limit_bytes.saturating_sub(other_bytes) / 3 * 2
     }
 
     fn host_may_open(&self, key: SetKey) -> bool {

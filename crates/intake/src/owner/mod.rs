@@ -442,7 +442,7 @@ impl Owner {
         self.keep_within_pool(now, &mut released);
         released.sets.extend(self.sets.take_forgotten());
         self.sets.batch_ended = now;
-        self.sets.review_holders(|slot| self.reports.queue.packets(slot).0);
+        self.sets.find_median();
         self.review_shares();
         released
     }

@@ -41,8 +41,6 @@ const BYTES_PER_PACKET: usize = 1920;
 /// A third of a window's slots can't fill the last eighth of the limit if each holds only this part of it.
 const FEW_ONE_IN: u64 = 640;
 
-const REVIEW_EVERY: Duration = Duration::from_millis(10);
-
 /// As many sets as a batch can open.
 const SETS_PER_BATCH: usize = 256;
 
@@ -77,10 +75,6 @@ impl Held {
         self.waiting_bytes = self.waiting_bytes.strict_add_signed(waiting_bytes);
     }
 
-    fn fragments(self) -> usize {
-        (self.bytes - self.sets * INCOMPLETE_OVERHEAD_BYTES) / FRAGMENT_CELL_BYTES
-    }
-
     pub fn as_change(self) -> [isize; 3] {
         [self.sets, self.bytes, self.waiting_bytes].map(usize::cast_signed)
     }
@@ -103,10 +97,6 @@ fn short_from(limit_bytes: usize) -> usize {
     limit_bytes / 8 * 7
 }
 
-fn crowded_from(limit_bytes: usize) -> usize {
-    limit_bytes / 8 * 5
-}
-
 #[derive(Default)]
 pub(crate) struct Sets {
     pub slots: HashMap<u64, Slot>,
@@ -115,9 +105,6 @@ pub(crate) struct Sets {
     pub(super) holders: HashMap<Payer, Held>,
     /// Of what those hold, while the memory [is crowded](Self::is_crowded).
     median_bytes: Option<usize>,
-    /// Whether young sets alone crowd the memory, going by their slots' recent packets. Otherwise a liar could
-    /// replace all of its old sets with new ones, which would outlast the honest sets that are under way.
-    has_many_young: bool,
     /// The payers with a recent cost.
     pub(super) spenders: HashMap<Payer, Spending>,
     /// How often those costs have been halved.
@@ -245,15 +232,13 @@ impl Sets {
     /// Whether young sets will soon fill the memory.
     pub fn is_crowded(&self) -> bool {
         let (others, limit) = self.others_within(self.limit_bytes);
-        others > crowded_from(limit) && (self.has_many_young || self.are_all_under(SAFE_LIFE))
+        others > limit / 8 * 5 && self.are_all_under(SAFE_LIFE)
     }
 
-    /// The monotonic time at which the sets' age may end [`Sets::is_crowded`].
+    /// The monotonic time at which the oldest set's age ends [`Sets::is_crowded`].
     pub fn crowded_until(&self) -> Option<Duration> {
         let ((opened, _), _) = self.oldest(Keep::WhileYoung as usize)?;
-        let next_review = self.has_many_young.then(|| self.batch_ended + REVIEW_EVERY);
-        let by_oldest = opened + SAFE_LIFE + self.socket_delay;
-        self.is_crowded().then_some(by_oldest.max(next_review.unwrap_or_default()))
+        self.is_crowded().then_some(opened + SAFE_LIFE + self.socket_delay)
     }
 
     /// A replay refuses no set, so none is too young for it.
@@ -283,17 +268,8 @@ impl Sets {
         self.held_with(slot).bytes as f32 / (usual + 1) as f32
     }
 
-    /// Call it at the end of each batch, with each slot's recent `packets`.
-    pub(super) fn review_holders(&mut self, packets: impl Fn(u64) -> usize) {
-        let (others, limit) = self.others_within(self.limit_bytes);
-        let young_bytes = |slot| {
-            let held = self.held_with(slot);
-            let young_part = packets(slot) as f32 / held.fragments().max(1) as f32;
-            (held.bytes as f32 * young_part.min(1.0)) as usize
-        };
-        let young = || self.spenders.values().map(|it| young_bytes(it.slot)).sum::<usize>();
-        self.has_many_young =
-            !self.is_replay && others > crowded_from(limit) && young() > crowded_from(limit);
+    /// Call it at the end of each batch.
+    pub(super) fn find_median(&mut self) {
         self.median_bytes = (self.is_crowded() && !self.holders.is_empty()).then(|| {
             let mut held = Vec::from_iter(self.holders.values().map(|it| it.bytes));
             *held.select_nth_unstable(self.holders.len() / 2).1
@@ -302,11 +278,12 @@ impl Sets {
 
     /// Whether, in a flood of new sets, most of this slot's have only one fragment.
     pub fn holds_unpaid(&self, slot: u64, packets: usize) -> bool {
-        let held = self.held_with(slot);
+        let Held { sets, bytes: held, .. } = self.held_with(slot);
         let limit = self.others_within(self.limit_bytes).1;
         // The packets of its finished sets pay too, but only half, since some of those sets were dropped.
-        let paid = (packets / 2).max(held.fragments()) * BYTES_PER_PACKET;
-        held.bytes > paid.max(self.few_of(limit)) && self.is_flooded(limit)
+        let fragments = (held - sets * INCOMPLETE_OVERHEAD_BYTES) / FRAGMENT_CELL_BYTES;
+        let paid = (packets / 2).max(fragments) * BYTES_PER_PACKET;
+        held > paid.max(self.few_of(limit)) && self.is_flooded(limit / 3 * 2)
     }
 
     /// Whether the host, repair or the network has not yet opened all the sets that it may.
@@ -329,13 +306,11 @@ impl Sets {
         limit_bytes / self.payers.slot_length.scale(FEW_ONE_IN) as usize
     }
 
-    /// Whether there are so many sets that their first fragments fill two thirds of what their other fragments
-    /// leave of `limit_bytes`. Until then, an honest slot with one early fragment in each set is not mistaken for a liar's.
-    fn is_flooded(&self, limit_bytes: usize) -> bool {
+    /// Whether there are so many sets that their first fragments alone fill `bytes`. Until then, an honest
+    /// slot with one early fragment in each set is not mistaken for a liar's.
+    fn is_flooded(&self, bytes: usize) -> bool {
         let sets: usize = self.summaries.iter().map(|shard| shard.young_sets).sum();
-        let first_bytes = sets * (INCOMPLETE_OVERHEAD_BYTES + FRAGMENT_CELL_BYTES);
-        let other_bytes = self.bytes[Keep::WhileYoung as usize].saturating_sub(first_bytes);
-        first_bytes > limit_bytes.saturating_sub(other_bytes) / 3 * 2
+        sets * (INCOMPLETE_OVERHEAD_BYTES + FRAGMENT_CELL_BYTES) > bytes
     }
 
     fn host_may_open(&self, key: SetKey) -> bool {

@@ -348,7 +348,7 @@ impl Sets {
 
     /// Whether the next set to go has not had the time that an honest one needs.
     pub fn is_oldest_young(&self, now: Duration) -> bool {
-        !self.is_replay && !self.has_set_of_age(LEAST_LIFE, now)
+        !(self.is_replay || self.has_set_of_age(LEAST_LIFE, now))
     }
 
     /// A set's other packets may still wait in the sockets, so its life lasts that much longer.

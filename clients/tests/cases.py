@@ -193,6 +193,11 @@ def links_blocks_across_a_long_halt(rig: Rig) -> None:
         for block, data in chain[from_slot - 1 :]:
             expect_whole(follower, block, data)
 
+    # A validator that has its root from a snapshot, beside a node that has no block so old.
+    new = rig.node("new").start(resumed)
+    child = new.lead(resumed + 2, last, b"child")
+    expect_whole(rig.drive("blocks", [new], from_=2), child, b"child")
+
 
 @case
 def asks_at_once_for_all_that_it_has_dropped(rig: Rig) -> None:

@@ -60,11 +60,8 @@ pub trait Backend: Send + Sync + 'static {
         async move { self.fetch_block(slot, id, Turn::default()).await.ok() }
     }
 
-    /// The block with this id in an earlier slot, for a parent that is named from 65,535 slots above. It logs nothing.
-    fn find_earlier(
-        &self,
-        _: proto::BlockName,
-    ) -> impl Future<Output = Option<WaitingBlock>> + Send {
+    /// For a parent that is named from 65,535 slots above: its [true slot](proto::FarParent::true_slot), if that is earlier.
+    fn find_earlier(&self, _: proto::BlockName) -> impl Future<Output = Option<u64>> + Send {
         async { None }
     }
 

@@ -18,6 +18,7 @@ pub struct WholeBlock {
     /// The `root` of its last range.
     pub id: [u8; 32],
     /// Its parent's slot. If that is over 65,535 back and below the lowest slot, this may be a later one.
+    /// It is 0 if that is over 65,535 back and no node has a block that old.
     pub parent_slot: u64,
     /// Its parent's id, which is all zeros for a chain's first block.
     pub parent_id: [u8; 32],

@@ -168,7 +168,7 @@ impl Backend for ApiBackend {
         crate::blocks::follow::read_ancestor(&self.0, block).await
     }
 
-    async fn find_earlier(&self, block: proto::BlockName) -> Option<WaitingBlock> {
+    async fn find_earlier(&self, block: proto::BlockName) -> Option<u64> {
         crate::blocks::history::find_earlier(&self.0, block).await
     }
 

@@ -20,7 +20,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::calls::admission::{ListedBytes, Undecoded};
 use crate::calls::produce;
-use crate::consumers::follower::SearchTasks;
+use crate::consumers::follower::{Located, SearchTasks};
 use crate::consumers::frames::Opened;
 use crate::limits::client::Caller;
 use crate::limits::quota::Quota;
@@ -69,12 +69,13 @@ impl<B: Backend> Keelway for Service<B> {
             let backend = backend.clone();
             let search = async move {
                 if may_be_earlier && let Some(earlier) = backend.find_earlier(block).await {
-                    return Some(earlier);
+                    return Some(Located::InSlot(earlier));
                 }
-                match steers {
+                let found = match steers {
                     true => backend.find_ancestor(block).await,
                     false => backend.read_ancestor(block).await,
-                }
+                };
+                found.map(Located::from)
             };
             search.boxed()
         };

@@ -26,12 +26,25 @@ use crate::limits::memory::FETCH_BYTES;
 use crate::limits::quota::{Permit, Quota};
 
 type Read = Result<Option<FollowBatch>, Refusal>;
-type Outcome = (BlockName, Option<Ancestor>);
+type Outcome = (BlockName, Option<Located<Ancestor>>);
+
+/// What a search for an ancestor has brought.
+pub enum Located<B = WaitingBlock> {
+    /// The block.
+    Block(Box<B>),
+    /// Only its [true slot](keelway_proto::FarParent::true_slot), which is earlier than its child names.
+    InSlot(u64),
+}
+
+impl From<WaitingBlock> for Located {
+    fn from(block: WaitingBlock) -> Self {
+        Self::Block(block.into())
+    }
+}
 
 /// Looks once for a follower's ancestor. It gives `None` if it finds none, or if the log will give the block.
 /// The flag says that the ancestor may be in an earlier slot.
-pub type FindAncestor =
-    Box<dyn Fn(BlockName, bool) -> BoxFuture<'static, Option<WaitingBlock>> + Send>;
+pub type FindAncestor = Box<dyn Fn(BlockName, bool) -> BoxFuture<'static, Option<Located>> + Send>;
 
 /// One consumer's `Follow` call.
 pub struct Follower {
@@ -99,8 +112,12 @@ impl SearchTasks {
                 continue;
             };
             let came = self.piece_came.clone();
+            let prepare = move |located| match located {
+                Located::Block(block) => Located::Block(ancestor(*block, memory, came).into()),
+                Located::InSlot(slot) => Located::InSlot(slot),
+            };
             let search = (self.find)(block, following.may_be_earlier(block))
-                .map(move |it| (block, it.map(|it| ancestor(it, memory, came))));
+                .map(move |it| (block, it.map(prepare)));
             self.running.insert(block, self.tasks.spawn(search));
         }
     }
@@ -112,7 +129,11 @@ impl SearchTasks {
         now: Duration,
     ) {
         match outcome {
-            Ok((block, found)) => following.end_search(block, found, now),
+            Ok((block, Some(Located::InSlot(slot)))) => following.end_search_in(block, slot, now),
+            Ok((block, Some(Located::Block(found)))) => {
+                following.end_search(block, Some(*found), now)
+            }
+            Ok((block, None)) => following.end_search(block, None, now),
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // A needless search has left `running`. One that is still there has ended with its runtime.
             Err(aborted) => {

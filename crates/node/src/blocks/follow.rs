@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{FutureExt, StreamExt, stream};
 use keelway_api::proto::{BlockName, Inventory};
-use keelway_api::{Follower, Refusal, Turn, WaitingBlock};
+use keelway_api::{Follower, Located, Refusal, Turn, WaitingBlock};
 use keelway_pool::{Queue, run};
 use keelway_repair::net::Searched;
 use keelway_stream::has_room_for_old_block;
@@ -28,9 +28,9 @@ impl NodeHandle {
         let node = self.clone();
         let find = async |node: NodeHandle, block, may_be_earlier| {
             if may_be_earlier && let Some(earlier) = find_earlier(&node, block).await {
-                return Some(earlier);
+                return Some(Located::InSlot(earlier));
             }
-            find_ancestor(node, block).await
+            find_ancestor(node, block).await.map(Located::from)
         };
         self.core
             .feed

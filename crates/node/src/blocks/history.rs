@@ -20,7 +20,7 @@ use keelway_stream::archive::MOST_SLOTS_PER_LOOK_UP;
 use keelway_transfer::history::{self, BlockName, FarParent, Fetched, Listing, Sources, Step};
 use keelway_transfer::verdict::{ASK_AGAIN_PAUSE, ASK_AGAIN_TIME};
 use keelway_transfer::{Limit, Miss, Plan, Report};
-use keelway_types::SlotSet;
+use keelway_types::{Rules, SlotSet};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -218,17 +218,19 @@ impl Plain {
     }
 }
 
-/// The block that has this id in an earlier slot, for a parent that is named from the greatest distance.
-pub async fn find_earlier(node: &NodeHandle, named: BlockName) -> Option<WaitingBlock> {
+/// The earlier slot of a parent that is named from the greatest distance, or 0 if no log reaches back to it.
+pub async fn find_earlier(node: &NodeHandle, named: BlockName) -> Option<u64> {
+    (node.core.settings.rules() == Rules::Keelway).then_some(())?;
     let store = LogAndPeers::new(node.clone(), Turn::default());
-    match history::find_far_parent(&store, named).await {
-        Ok(FarParent::Found(block, slot)) if slot < named.0 => {
-            let chain = node.core.history.lock().chain.clone();
-            chain.lock().note_far_parent((slot, named.1));
-            Some(block)
-        }
-        _ => None,
-    }
+    let slot = match history::find_far_parent(&store, named).await.ok()? {
+        FarParent::Found(_, slot) | FarParent::Unscheduled(slot) => slot,
+        FarParent::BeforeAllLogs => 0,
+        FarParent::Unfound(_) => return None,
+    };
+    (slot < named.0).then_some(())?;
+    let chain = node.core.history.lock().chain.clone();
+    chain.lock().note_far_parent((slot, named.1));
+    Some(slot)
 }
 
 fn awaits_spares(node: &NodeHandle) -> bool {

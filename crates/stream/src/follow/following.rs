@@ -174,7 +174,7 @@ impl Following {
         self.gate.searches.begin_beside_spared(|slot| self.backlog.has(slot), now)
     }
 
-    /// Whether that ancestor may be in an earlier slot. Its search may then end with that slot's block.
+    /// Whether that ancestor may be in an earlier slot. Its search may then end by [`Self::end_search_in`].
     pub fn may_be_earlier(&self, block: BlockName) -> bool {
         self.gate.may_be_earlier(block)
     }
@@ -188,17 +188,22 @@ impl Following {
     /// that it is durable first.
     pub fn end_search(&mut self, block: BlockName, found: Option<Ancestor>, now: Duration) {
         match found {
-            // It is sought again under its own slot, since the log may take it.
-            Some(Ancestor { block: earlier, .. }) if earlier.slot < block.0 => {
-                self.gate.searches.note_found(block, earlier.bytes, now);
-                self.gate.place_far_parent((earlier.slot, block.1), now);
-            }
             Some(ancestor) => {
                 self.gate.searches.note_found(block, ancestor.block.bytes, now);
                 self.backlog.add_ancestor(ancestor);
             }
             None => self.gate.searches.note_failed(block, now),
         }
+    }
+
+    /// Takes a search that has found only an ancestor's [true slot](proto::FarParent::true_slot). It is then sought there.
+    pub fn end_search_in(&mut self, block: BlockName, true_slot: u64, now: Duration) {
+        // 0 may only mean that no log reaches back, which is of no use to a follower that wants every slot.
+        if self.gate.has().wants(0) && true_slot == 0 {
+            return self.end_search(block, None, now);
+        }
+        self.gate.searches.note_found(block, 0, now);
+        self.gate.place_far_parent((true_slot, block.1), now);
     }
 
     /// More of an [`Ancestor`]'s pieces can be taken.

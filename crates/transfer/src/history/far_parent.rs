@@ -3,6 +3,7 @@
 //! Such a parent is among the last blocks before a halt. So each source lists its blocks from the named slot
 //! down, for a bounded time. A list is only a claim, so the block is fetched: its id covers its slot.
 
+use std::collections::BTreeMap;
 use std::iter::{once, successors};
 use std::ops::Range;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use keelway_ancestry::{NO_ID, may_be_earlier};
 use keelway_signature::PublicKey;
 
 use super::holes::History;
-use super::{BlockName, Fetched, Sources};
+use super::{BlockName, Fetched, Listing, Sources};
 use crate::{FIRST_PATIENCE, Limit, Plan, Report, Scope};
 
 /// Of one source. That crosses any halt, and reaches thousands of blocks below it.
@@ -29,13 +30,18 @@ const WIDENING: u64 = 16;
 pub enum FarParent<B> {
     /// The block, and its slot.
     Found(B, u64),
+    /// Most of the peers that may have it list it in this slot, whose leader is unknown, so it can't be checked.
+    Unscheduled(u64),
+    /// Every source that was asked has answered, and none has any block that far back.
+    BeforeAllLogs,
     /// No source gave it. So many have not ruled it out.
     Unfound(u32),
 }
 
 enum Listed {
     In(u64),
-    Nowhere,
+    /// With whether it has listed any block at all.
+    Nowhere(bool),
     Unknown,
 }
 
@@ -45,7 +51,8 @@ pub async fn find_far_parent<S: Sources>(
     named: BlockName,
 ) -> Result<FarParent<S::Block>, S::Error> {
     let peers = store.peers();
-    let mut unsure = peers.len().saturating_sub(MOST_PEERS) as u32;
+    let unasked = peers.len().saturating_sub(MOST_PEERS) as u32;
+    let (mut unsure, mut reaches_back, mut unscheduled) = (0, false, BTreeMap::<u64, u32>::new());
     for sources in [vec![None], peers.into_iter().take(MOST_PEERS).map(Some).collect()] {
         let lists = sources.into_iter().map(|peer| list_down(store, peer, named));
         let mut lists = FuturesUnordered::from_iter(lists);
@@ -60,13 +67,22 @@ pub async fn find_far_parent<S: Sources>(
                         Fetched::Block(block, _) => return Ok(FarParent::Found(block, slot)),
                         Fetched::Missing | Fetched::Damaged => unsure += 1,
                     }
+                    if store.leader(slot).is_none() {
+                        *unscheduled.entry(slot).or_default() += 1;
+                    }
                 }
                 (_, Listed::Unknown) => unsure += 1,
-                (_, Listed::Nowhere) => {}
+                (_, Listed::Nowhere(has_blocks)) => reaches_back |= has_blocks,
             }
         }
     }
-    Ok(FarParent::Unfound(unsure))
+    Ok(match unscheduled.into_iter().find(|&(_, listers)| 2 * listers > unsure) {
+        Some((slot, _)) => FarParent::Unscheduled(slot),
+        None if unsure == 0 && !reaches_back && !store.is_cut_off_from_members() => {
+            FarParent::BeforeAllLogs
+        }
+        None => FarParent::Unfound(unsure + unasked),
+    })
 }
 
 /// A page has the lowest blocks of its run, so what it leaves is halved, and the upper half comes first.
@@ -76,14 +92,16 @@ async fn list_down<S: Sources>(
     (named, id): BlockName,
 ) -> Result<(Option<PublicKey>, Listed), S::Error> {
     let (until, mut runs) = (store.now() + MOST_TIME, widening_runs(named));
+    let mut has_blocks = false;
     for _ in 0..MOST_PAGES {
-        let Some(run) = runs.pop() else { return Ok((peer, Listed::Nowhere)) };
+        let Some(run) = runs.pop() else { return Ok((peer, Listed::Nowhere(has_blocks))) };
         let page = match peer {
             _ if store.now() >= until => break,
             Some(peer) => store.list_peer_in_any_epoch(peer, run.clone(), FIRST_PATIENCE).await?,
             None => Ok(store.list_log(run.clone()).await?),
         };
-        let Ok(page) = page else { break };
+        let Ok(page @ Listing { is_cut_off: false, .. }) = page else { break };
+        has_blocks |= !page.blocks.is_empty() || !page.damaged.is_empty();
         if let Some(&(slot, _)) = page.blocks.iter().find(|it| it.1 == id && run.contains(&it.0)) {
             return Ok((peer, Listed::In(slot)));
         }
@@ -118,6 +136,7 @@ impl<S: Sources> History<S> {
         }
         let true_slot = match find_far_parent(&self.store, named).await? {
             FarParent::Found(_, true_slot) => true_slot,
+            FarParent::Unscheduled(_) | FarParent::BeforeAllLogs => return Ok(Some(named)),
             FarParent::Unfound(unsure) => {
                 self.search.unreachable_in_fetch = self.search.unreachable_in_fetch.max(unsure);
                 return Ok(Some(named));

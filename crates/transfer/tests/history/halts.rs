@@ -56,5 +56,23 @@ async fn the_search_reaches_under_a_fork_and_says_when_it_has_given_up() {
     };
     assert_eq!(find(blocks.clone(), ID).await, Ok(FarParent::Found((LAST, ID), LAST)));
     assert_eq!(find(part(&blocks, 0..100), ID).await, Ok(FarParent::Unfound(0)));
+    assert_eq!(find(part(&blocks, 50_000..u64::MAX), ID).await, Ok(FarParent::BeforeAllLogs));
+    let beside_silence = Cluster::new(Blocks::new(), [Peer::Holds(Blocks::new()), Peer::Mute]);
+    assert_eq!(find_far_parent(&&beside_silence, (40_000, ID)).await, Ok(FarParent::Unfound(1)));
     assert_eq!(find(blocks, [78; 32]).await, Ok(FarParent::Unfound(1)));
+}
+
+#[tokio::test]
+async fn a_parent_that_cannot_be_checked_is_where_most_of_its_possible_holders_list_it() {
+    let (holder, liar) =
+        (Peer::Holds(halted(100_000)), Peer::Baits([((5, ID), name(4, 0))].into()));
+    for (peers, expected) in [
+        (vec![holder.clone(), Peer::Holds(Blocks::new())], FarParent::Unscheduled(LAST)),
+        (vec![liar.clone(), holder.clone(), holder], FarParent::Unscheduled(LAST)),
+        (vec![liar, Peer::Mute], FarParent::Unfound(2)),
+    ] {
+        let mut cluster = Cluster::new(Blocks::new(), peers);
+        cluster.scheduled_from = 50_000;
+        assert_eq!(find_far_parent(&&cluster, (40_000, ID)).await, Ok(expected));
+    }
 }

@@ -75,6 +75,8 @@ pub struct Cluster {
     /// So many lead in turn. With 0, one leads every slot.
     pub leaders: u64,
     pub seats: Seats,
+    /// Lower slots have no leader, so no peer's block of them can be fetched.
+    pub scheduled_from: u64,
     /// Every peer that holds blocks or trickles lists these too.
     pub false_links: Vec<FarLink>,
     pub is_cut_off_from_members: bool,
@@ -114,7 +116,8 @@ impl Sources for &Cluster {
     }
 
     fn leader(&self, slot: u64) -> Option<PublicKey> {
-        Some(PublicKey([slot.checked_rem(self.leaders).unwrap_or(0) as u8; 32]))
+        let leader = PublicKey([slot.checked_rem(self.leaders).unwrap_or(0) as u8; 32]);
+        (slot >= self.scheduled_from).then_some(leader)
     }
 
     fn seats(&self) -> Seats {
@@ -218,7 +221,7 @@ impl Sources for &Cluster {
         self.seconds.fetch_add(self.seconds_per_fetch, Relaxed);
         let has_no_time = limit == Limit::Within(Duration::ZERO);
         let asked = match scope {
-            _ if has_no_time => Vec::new(),
+            _ if has_no_time || block.0 < self.scheduled_from => Vec::new(),
             Scope::Everyone => self.peers(),
             Scope::Holders(holders) => holders,
         };

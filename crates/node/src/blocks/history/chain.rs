@@ -146,6 +146,12 @@ impl Chain {
             match find_far_parent(&self.sources, parent).await? {
                 FarParent::Found(_, slot) => self.next = Some((slot, parent.1)),
                 FarParent::Unfound(unsure) => self.unsure = unsure,
+                FarParent::Unscheduled(slot) if self.slots.contains(&slot) => {
+                    self.next = Some((slot, parent.1))
+                }
+                // An unchecked claim must not end the call without a gap.
+                FarParent::Unscheduled(_) => self.unsure = 1,
+                FarParent::BeforeAllLogs => {}
             }
         }
         Ok(())

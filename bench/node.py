@@ -59,6 +59,8 @@ CASES = {
     "five-million-at-link": f"{PEAK_FLOOD} --noise 2.8 --node-arg=--filter-link=in",
     "forgers": f"{PEAK} --forgers",
     **{tactic: f"{PEAK} --forgers {tactic}" for tactic in TACTICS},
+    # With bogus keys too, a flood's first milliseconds leave a backlog. Judge the worst of many.
+    **{f"{it}-start": f"{PEAK} --forgers {it} --attack bogus-wide" for it in TACTICS},
     # Each block comes again 2 s later, and with the replays that makes half a million a second.
     "huge-blocks": f"{PEAK} --block-bytes 60MB,30MB --attack looped-blocks,replays,replays {LIARS}",
     "bursts": f"{APART} --slot-ms 200 --block-bytes 2MB,5MB,1MB,4MB,3MB --burst-ms 20"
@@ -162,6 +164,7 @@ GROUPS = {
         "peak-flood-taken-core",
     ],
     "tactics": TACTICS,
+    "starts": [f"{tactic}-start" for tactic in TACTICS] * 3,
     "rounds": ["round", "quiet-round", "round-hostile", "round-pulses", "round-faults"],
     "tails": ["late-huge", "late-restarts", "bursts", "lone"],
     "costs": ["lone", "early", "bursts", "late-28mb", "restarts"],

@@ -1,6 +1,6 @@
 # 11012: sampling can miss a set that shows 32 positions
 
-Status: open
+Status: fixed
 
 Found by a model testing the packet path.
 
@@ -10,6 +10,6 @@ Found by a model testing the packet path.
 
 **Cause,** by reading. The sieve's sample is one residue modulo 4, and a root needs two positions in it. Skipped packets are never offered again.
 
-**A fix to try.** Sample by count and not by position, with at least two. If the sample finds no root, hash another quarter before letting go.
+**Fix.** Only a flood of over 400,000 unverified packets a second, or [pressure](../pressure.md), is sampled. What the sample leaves out is hashed in spare time, and checked before it is turned away. The sample now has a secret one of each four positions in a row. Of a set with every second position it has under two in one case of 4,000, where one residue missed half of them.
 
-**Test.** `sample_misses_a_set.py`.
+**Test.** `sample_misses_a_set.py`, `a_set_that_shows_every_second_position_is_found_in_the_sample` and `within_full_loads_rate_no_forger_has_four_cores_turn_a_packet_away`. Both Rust tests failed before.

@@ -1,6 +1,6 @@
 # 12302: a forger within full load's rate starves small or slow sets
 
-Status: open
+Status: fixed
 
 Found by a model testing the packet path.
 
@@ -10,6 +10,6 @@ Found by a model testing the packet path.
 
 **Cause,** by reading. With few cores, one helper makes the checks that wait. Once the sieve overflows, time earns no checks and each costs eight times as much (`intake/src/worker/savings.rs`). Groups of 15 then hold the savings at 1/16. By aiming at a slot, the forger also ends its right to have packets put aside (`intake/src/owner/admission.rs`).
 
-**A fix to try.** Turn no packet away while a core is idle. Let every helper check once the sieve overflows, and go on earning by time below full load's rate.
+**Fix.** A full unverified queue is checked unless the node is [under pressure](../pressure.md), and all cores but two check in spare time. The savings are gone. It costs CPU: forgeries now take the idle cores. Past the CPU, a set that shows fewer positions than the forged groups can still be lost, since nothing tells them apart.
 
-**Test.** `forger_starves_small_sets.py`.
+**Test.** `forger_starves_small_sets.py`, and `within_full_loads_rate_no_forger_has_four_cores_turn_a_packet_away`, which failed before.

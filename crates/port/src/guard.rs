@@ -220,8 +220,11 @@ impl Port {
 
     fn review(&self, state: &mut State, counters: Counters, now: Duration) {
         let (guard, book) = (&self.guard, self.keyring.book());
-        let counts = self.take_counts(state, counters);
-        self.review_slots(counters, state.dropped[Queue::Open as usize], now);
+        let mut counts = self.take_counts(state, counters);
+        if self.review_slots(counters, state.dropped[Queue::Open as usize], now) {
+            // Those drops are honest, and the forgeries of a skipped slot's time are read all at once.
+            (counts.bad, counts.open.dropped) = (0, 0);
+        }
         let verdict = state.watch.review(counts, now);
         guard
             .is_open_queue_behind

@@ -89,8 +89,14 @@ impl Port {
     }
 
     /// A part of each review, with the workers' `counters` and the open queue's `drops`.
-    pub(crate) fn review_slots(&self, counters: Counters, drops: u64, now: Duration) {
-        self.load_shedder.change_lone(|lone| lone.review(self, counters, drops, now));
+    /// Returns whether authentic work has put a node without peers past its CPU.
+    pub(crate) fn review_slots(&self, counters: Counters, drops: u64, now: Duration) -> bool {
+        let mut is_overloaded = false;
+        self.load_shedder.change_lone(|lone| {
+            lone.review(self, counters, drops, now);
+            is_overloaded = lone.skipper.is_overloaded();
+        });
+        is_overloaded
     }
 
     /// For a batch that left more in the port, with the queue whose wait is growing, if any.

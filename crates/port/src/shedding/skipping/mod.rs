@@ -117,6 +117,11 @@ impl Skipper {
         slots
     }
 
+    /// Whether authentic work keeps the node behind, or has lately made it skip a slot.
+    pub fn is_overloaded(&self) -> bool {
+        self.is_behind || !self.skipped.is_empty()
+    }
+
     /// Call it every few milliseconds while packets come. Returns the slots that it has just decided to skip.
     pub fn review(&mut self, reading: Reading, now: Duration) -> Vec<u64> {
         self.skipped.retain(|&(_, until)| now < until);

@@ -162,6 +162,8 @@ fn a_small_limit_leaves_the_log_enough_to_read_ahead() {
     };
     assert!(cache_bytes(150, None).min(cache_bytes(150, Some("peers"))) >= 2 << 20);
     assert_eq!(cache_bytes(40, None), 16 << 20);
+    let seats = format!("{REQUIRED}slot-ms = 50\nproposers = 16\nmemory-limit = \"400MiB\"");
+    assert_eq!(MemoryPlan::new(&load(seats, &[]).unwrap()).unwrap().log_cache_bytes, 16 << 20);
 }
 
 #[test]

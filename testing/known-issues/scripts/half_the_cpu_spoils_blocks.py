@@ -6,6 +6,7 @@ losses, or if it logs a flood. filter=off has it read sockets. control=1 never s
 """
 
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -17,7 +18,7 @@ from rigs.load_faults import facts, lone, settle, verdict
 FREE, SHORT, CORES, TURN_S = range(1000, 1006), range(1006, 1036), 2, 0.02
 
 OPT["bare"] = 1
-args = ["--kernel-filter", opt("filter", "auto"), "--log-limit", "512MiB"]
+args = ["--kernel-filter", opt("filter", "auto"), "--log-limit", "2GiB"]
 net, node = lone(CORES, lead_in=2, args=args)
 net.bogus([node], net.at(FREE.start), net.at(SHORT.stop))
 leader = bg(net.lead, range(FREE.start, SHORT.stop), 1298, [node], weather=True)

@@ -236,11 +236,14 @@ impl Port {
 
     /// How full a queue is, from 0 to 1. The socket that lags most stands for all.
     pub fn fullness(&self, queue: Queue) -> io::Result<f32> {
-        let shared = self.places(queue).take(self.sockets_per_queue);
-        let state = sys::queue_state(
-            &self.sockets[shared.min_by_key(|&it| self.read_up_to(it)).unwrap_or(0)],
-        )?;
+        let state = sys::queue_state(&self.sockets[self.laggard(queue)])?;
         Ok(state.queued_bytes as f32 / state.limit_bytes as f32)
+    }
+
+    /// The place of the socket that has been read least far, of those that share the queue's packets.
+    fn laggard(&self, queue: Queue) -> usize {
+        let shared = self.places(queue).take(self.sockets_per_queue);
+        shared.min_by_key(|&it| self.read_up_to(it)).unwrap_or(0)
     }
 
     /// The steering that covers a socket, and the socket's number there.

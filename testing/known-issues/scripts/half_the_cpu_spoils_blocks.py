@@ -7,19 +7,27 @@ losses, or if it logs a flood. filter=off has it read sockets. control=1 never s
 
 import signal
 import subprocess
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 from rigs.basics import CONTROL
-from rigs.load import OPT, bg, events, opt, until
-from rigs.load_faults import facts, lone, settle, verdict
+from rigs.load import OPT, Net, bg, cpus, events, opt, pin, until
+from rigs.load_faults import facts, settle, verdict
 
 FREE, SHORT, CORES, TURN_S = range(1000, 1006), range(1006, 1036), 2, 0.02
 
 OPT["bare"] = 1
 args = ["--kernel-filter", opt("filter", "auto"), "--log-limit", "2GiB"]
-net, node = lone(CORES, lead_in=2, args=args)
+net = Net(lead_in=2, args=args)
+node = net.nodes[0]
+node.cpus = cpus(0, CORES)
+pin(CORES)
+# A slow disk would be a second limit.
+Path(node.dir).mkdir()
+subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", node.dir])
+net.up()
 net.bogus([node], net.at(FREE.start), net.at(SHORT.stop))
 leader = bg(net.lead, range(FREE.start, SHORT.stop), 1298, [node], weather=True)
 until(net.at(FREE.start + 1))
@@ -44,4 +52,6 @@ is_told = result.count.get("lost_at_socket", 0) == node.outcomes().get("socket_d
 has_flood = "a flood of bad packets" in Path(net.dir, "n0.log").read_text()
 print(sys.argv[2:], f"{kept} of {len(SHORT)} blocks on {share:.2f} of {needed:.2f} cores")
 print("".join(".#"[it in got] for it in SHORT), f"{is_told=} {has_flood=}", facts(net, node))
+node.kill()
+subprocess.check_call(["umount", "--lazy", node.dir])
 verdict(net, result.bad or has_flood or not is_told or kept < 0.8 * share * len(SHORT), lag=0.25)

@@ -11,9 +11,10 @@ use super::skipping::{Reading, Skipper, Work};
 use super::{EMPTIED, LOOK_EVERY};
 use crate::{Port, Queue};
 
-/// The queue is *narrowed* to the unsettled slots above this part of the sockets. That hides second versions of the others,
-/// so it waits until they would be lost anyway.
-const ABOUT_TO_OVERFLOW: f32 = 0.875;
+/// The queue is *narrowed* to the unsettled slots above the first of these parts of the sockets. That hides second versions
+/// of the others, so it waits until they would be lost anyway. The second is for a rate that would fill the rest in one short stall.
+const ABOUT_TO_OVERFLOW: [f32; 2] = [0.875, 0.25];
+const SHORT_STALL: Duration = Duration::from_millis(30);
 /// It stays narrow for at least this long, since a classic filter takes a system call for each socket.
 const NARROW_FOR: Duration = Duration::from_millis(100);
 /// The kernel gives a socket's room back a quarter at a time, so only this part is sure to hold packets.
@@ -71,11 +72,12 @@ impl Lone {
         runs.into_iter().take(MOST_REFUSED_RUNS).for_each(|it| self.settled.insert_slots(it));
     }
 
-    /// For sockets that are this full.
-    pub fn look(&mut self, port: &Port, fullness: f32, now: Duration) {
+    /// For sockets that are this full, with the packets of the last `wait`.
+    pub fn look(&mut self, port: &Port, (fullness, wait): (f32, Duration), now: Duration) {
+        let is_fast = wait.as_secs_f32() * (1.0 - fullness) < SHORT_STALL.as_secs_f32() * fullness;
         let was_narrow = self.narrow_since.is_some();
         self.narrow_since = match self.narrow_since {
-            None => (fullness > ABOUT_TO_OVERFLOW).then_some(now),
+            None => (fullness > ABOUT_TO_OVERFLOW[usize::from(is_fast)]).then_some(now),
             since => since.filter(|&it| fullness > EMPTIED || now < it + NARROW_FOR),
         };
         if was_narrow != self.narrow_since.is_some() {
@@ -85,8 +87,7 @@ impl Lone {
 
     /// Takes the workers' `counters`, and the port's count of `drops`.
     pub fn review(&mut self, port: &Port, counters: Counters, drops: u64, now: Duration) {
-        let has_backlog = port.sockets_have_backlog(Queue::Open);
-        let fullness = if has_backlog { port.fullness(Queue::Open).unwrap_or(0.0) } else { 0.0 };
+        let sockets @ (fullness, _) = port.open_sockets();
         let in_sockets = |part: f32| {
             (part * port.buffer_bytes as f32 * port.sockets_per_queue as f32 / PACKET_BYTES) as u64
         };
@@ -100,7 +101,7 @@ impl Lone {
             work: work_since(std::mem::replace(&mut self.counters, counters), counters),
         };
         self.skipper.review(reading, now).into_iter().for_each(|slot| self.untold.insert(slot));
-        self.look(port, fullness, now);
+        self.look(port, sockets, now);
         if port.cells.rings.is_some() || now >= self.changed_at + LOOK_EVERY {
             self.apply(port, now);
         }

@@ -102,12 +102,11 @@ impl Port {
     /// For a batch that left more in the port, with the queue whose wait is growing, if any.
     pub fn note_backlog(&self, outrun: Option<Queue>, now: Duration) {
         let LoadShedder { is_in_use, policy } = &self.load_shedder;
-        let fullness = |queue| self.fullness(queue).unwrap_or(0.0);
         match policy {
             // A flood can overflow the sockets between two reviews.
             Policy::Lone(lone, _) if self.sockets_have_backlog(Queue::Open) => {
-                let fullness = fullness(Queue::Open);
-                lone.try_lock().into_iter().for_each(|mut it| it.look(self, fullness, now));
+                let sockets = self.open_sockets();
+                lone.try_lock().into_iter().for_each(|mut it| it.look(self, sockets, now));
                 is_in_use.store(true, Relaxed);
             }
             Policy::WithPeers(shutters) if outrun.is_some() || is_in_use.load(Relaxed) => {
@@ -120,12 +119,23 @@ impl Port {
                     }
                     let is_flooded = queue == Queue::Open && self.guard.is_flooded();
                     self.change_shutter(queue, shutter, |it| {
-                        it.look(fullness(queue), is_flooded, || self.drops_of(queue), now);
+                        let fullness = self.fullness(queue).unwrap_or(0.0);
+                        it.look(fullness, is_flooded, || self.drops_of(queue), now);
                     });
                 }
             }
             _ => {}
         }
+    }
+
+    /// How full the open queue's sockets are, and about how long their oldest packet has waited.
+    fn open_sockets(&self) -> (f32, Duration) {
+        if !self.sockets_have_backlog(Queue::Open) {
+            return Default::default();
+        }
+        let oldest = Duration::from_nanos(self.read_up_to(self.laggard(Queue::Open)));
+        let wait = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(oldest);
+        (self.fullness(Queue::Open).unwrap_or(0.0), wait)
     }
 
     /// For a read that left nothing in a queue.

@@ -109,15 +109,17 @@ fn settled_slots_are_dropped_only_from_when_the_sockets_are_about_to_overflow_un
 {
     for mut rig in Rig::both(1) {
         rig.port.note_tick(&Window::around(10), &slots(&[(0, 6)]));
-        let looks = [(0.1, 0), (0.8, 10), (0.9, 20), (0.1, 30), (0.5, 200), (0.1, 210)];
-        let got = looks.map(|(fullness, ms)| {
-            let (port, now) = (&rig.port, Duration::from_millis(ms));
-            port.load_shedder.change_lone(|it| it.look(port, fullness, now));
+        // Each has the sockets' fullness, and their wait and the time in milliseconds.
+        let slowly = [(0.1, 60, 0), (0.8, 500, 10), (0.9, 600, 20), (0.1, 60, 30), (0.5, 300, 200)];
+        let quickly = [(0.1, 60, 210), (0.2, 7, 220), (0.3, 10, 230)];
+        let got = [&slowly[..], &quickly].concat().into_iter().map(|(fullness, wait, now)| {
+            let (port, [wait, now]) = (&rig.port, [wait, now].map(Duration::from_millis));
+            port.load_shedder.change_lone(|it| it.look(port, (fullness, wait), now));
             let drops = port.drops();
             [6, 7].into_iter().for_each(|slot| rig.send(&of_slot(slot)));
             rig.read_until(|port, got| got.len() as u64 + port.drops() == drops + 2).len()
         });
-        assert_eq!(got, [2, 2, 1, 1, 1, 2]);
+        assert_eq!(Vec::from_iter(got), [2, 2, 1, 1, 1, 2, 2, 1]);
     }
 }
 

@@ -41,7 +41,7 @@ const CROWDED_FOR: Duration = Duration::from_millis(150);
 pub struct Counts {
     pub ticketed: QueueCounts,
     pub open: QueueCounts,
-    /// Packets that were forged, malformed, outside the window or turned away.
+    /// Packets that were forged, malformed, outside the window, or turned away for want of a check.
     pub bad: u64,
 }
 

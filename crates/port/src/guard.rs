@@ -24,19 +24,10 @@ const AGEING_GAP: Duration = Duration::from_secs(1);
 const RATION_BURST: Duration = Duration::from_millis(1);
 /// How long GRO stays off after the last reason for that.
 const NO_TRAINS_FOR: Duration = Duration::from_secs(60);
-const BAD: [Outcome; 9] = {
+/// Of what is turned away, only the [unchecked](Counters::unchecked) part is bad. The rest is the node's own shortage.
+const BAD: [Outcome; 8] = {
     use Outcome::*;
-    [
-        Malformed,
-        WrongChainVersion,
-        TooOld,
-        TooNew,
-        Unscheduled,
-        SlotClosed,
-        BadProof,
-        BadSignature,
-        TurnedAway,
-    ]
+    [Malformed, WrongChainVersion, TooOld, TooNew, Unscheduled, SlotClosed, BadProof, BadSignature]
 };
 
 /// What a port knows of floods. Times are monotonic.
@@ -286,7 +277,8 @@ impl Port {
         let filtered = self.filtered();
         open.read +=
             filtered.packets() - std::mem::replace(&mut state.filtered, filtered.packets());
-        let bad = BAD.into_iter().map(|it| counters[it] + filtered[it]).sum::<u64>();
+        let bad =
+            BAD.into_iter().map(|it| counters[it] + filtered[it]).sum::<u64>() + counters.unchecked;
         Counts { open, ticketed, bad: bad.saturating_sub(std::mem::replace(&mut state.bad, bad)) }
     }
 

@@ -1,7 +1,7 @@
 //! Holds the kernel's program, and a reader of sockets, to [`Rules::judge`].
 
 use keelway_fragment::{DATA_BYTES, Fragment, PARITY_BYTES, offset, peek_key};
-use keelway_intake::{Outcome, Permit};
+use keelway_intake::{Counters, Outcome, Permit};
 use keelway_ring::{DATAGRAM_BYTES, Verdict};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -240,6 +240,18 @@ fn junk_that_the_kernel_counts_is_a_flood_by_its_rate_even_after_a_pause() {
         rig.port.guard.note_wait(Queue::Open, Duration::from_millis(waited_ms));
         rig.port.tend(now, Default::default);
         assert_eq!(rig.port.flood_status(now).is_flooded, is_flood);
+    }
+}
+
+#[test]
+fn packets_that_were_turned_away_are_a_flood_only_if_that_was_for_want_of_a_check() {
+    for unchecked in [0, 30_000] {
+        let (rig, mut counters) = (Rig::both(1).next().unwrap(), Counters::default());
+        (counters[Outcome::TurnedAway], counters.unchecked) = (30_000, unchecked);
+        let now = Duration::from_millis(1010);
+        rig.port.tend(Duration::from_secs(1), Default::default);
+        rig.port.tend(now, || counters);
+        assert_eq!(rig.port.flood_status(now).is_flooded, unchecked > 0);
     }
 }
 

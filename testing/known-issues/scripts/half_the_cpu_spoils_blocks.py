@@ -7,7 +7,6 @@ losses, or if it logs a flood. filter=off has it read sockets. control=1 never s
 
 import signal
 import subprocess
-import subprocess
 import sys
 import time
 from pathlib import Path

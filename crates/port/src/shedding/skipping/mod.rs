@@ -24,8 +24,9 @@ const NEW_COST: u64 = 16;
 const OTHER_COST: u64 = 4;
 /// Over a shorter time, the turns of other programs hide whether the backlog grows.
 const SHORTEST_PERIOD: Duration = Duration::from_millis(200);
-/// A skipped slot stays so for this long after its forecast end, for late packets. It is taken if it comes again later.
-const LATE: Duration = Duration::from_millis(400);
+/// A skipped slot stays so for this long after its forecast end, or a late leader's last packets would pass for a start.
+/// It is taken if it comes again later.
+const LATE: Duration = Duration::from_millis(1200);
 
 /// What the port holds, in packets, and what has happened since the last review.
 #[derive(Clone, Copy, Default)]

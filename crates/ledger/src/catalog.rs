@@ -7,6 +7,7 @@
 //! A span may name too many slots, but never too few. So it keeps to its size and forgets nothing.
 //! See journal/table-of-slots.md.
 
+mod cache;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use keelway_log::{LogReader, Position};
 use keelway_sequencer::{FarLink, Link, SequencerSnapshot};
 use keelway_types::{Event, Record, SlotSet};
 
+pub use self::cache::SearchCache;
 pub use self::search::{Found, Order, Search};
 use crate::{Checkpoint, LedgerError, decode_record};
 

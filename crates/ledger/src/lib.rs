@@ -39,7 +39,7 @@ mod waiting;
 
 pub use ahead::Audience;
 pub use cache_loan::CACHE_LOAN_BYTES;
-pub use catalog::{Catalog, Found, Key, Order, Search};
+pub use catalog::{Catalog, Found, Key, Order, Search, SearchCache};
 pub use checkpoint::{Checkpoint, Mark, decode_record, split_damage};
 pub use ledger::{Ledger, LedgerError, LedgerSettings, Logged};
 pub use pipeline::{Pipeline, PipelineSettings, Unlogged};

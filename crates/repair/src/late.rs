@@ -35,6 +35,9 @@ const QUICK: Duration = Duration::from_secs(3);
 /// A view can show a block just before its fetch reports who gave it, so the fetch gets this long to do so.
 const TIME_TO_END: Duration = Duration::from_millis(100);
 
+/// The next block is chosen among so many of each partner's lowest offers, so a step takes no longer for thousands.
+const OFFERS_WEIGHED: usize = 256;
+
 /// A holder that was too slow for repair is taken to be so for this long after a slow fetch.
 const SLOW_FOR: Duration = Duration::from_secs(10);
 
@@ -165,8 +168,11 @@ impl LateFetches {
             self.running.iter().any(|(it, began)| it.slot == slot && now < *began + HEAD_START)
         };
         let offers = free.iter().flat_map(|partner| {
-            let open =
-                partner.late_offers.range(first_slot..).filter(|(slot, _)| !has_head_start(**slot));
+            let open = partner
+                .late_offers
+                .range(first_slot..)
+                .take(OFFERS_WEIGHED)
+                .filter(|(slot, _)| !has_head_start(**slot));
             open.filter_map(|(&slot, offer)| {
                 Some((partner.failed_offers, leaders.leader(slot)?, slot, offer))
             })
@@ -193,7 +199,7 @@ impl LateFetches {
         let offers = partners.iter().filter_map(|partner| {
             let open = extra.clone().filter(|block| block.holders == [partner.identity]).count();
             (open < partner.extra_late).then_some(())?;
-            let small = (partner.late_offers.range(first_slot..))
+            let small = (partner.late_offers.range(first_slot..).take(OFFERS_WEIGHED))
                 .filter(|(slot, offer)| offer.indices() <= SMALL_INDICES && !running.contains(slot))
                 .filter_map(|(&slot, offer)| Some((leaders.leader(slot)?, slot, offer)));
             let next = small.min_by_key(|&(leader, slot, _)| (self.turns.get(&leader), slot))?;

@@ -29,7 +29,8 @@ use std::sync::Arc;
 use itertools::Either;
 use keelway_fragment::{Root, WholeSet};
 use keelway_ledger::{
-    Checkpoint, LedgerError, Signers, decode_record, replaced_sets, split_damage, torn_sets,
+    Checkpoint, LedgerError, SearchCache, Signers, decode_record, replaced_sets, split_damage,
+    torn_sets,
 };
 use keelway_log::{LogError, LogReader, Position};
 use keelway_signature::Verifier;
@@ -93,6 +94,7 @@ pub struct Archive {
     pub(crate) run: u64,
     /// `None` until the first refresh.
     slots: Arc<Mutex<Option<Slots>>>,
+    searched: Arc<SearchCache>,
 }
 
 impl Archive {
@@ -100,7 +102,8 @@ impl Archive {
     pub fn new(reader: LogReader) -> Self {
         let run = RandomState::new().hash_one(());
         let verifier = Verifier::new(TABLE_BYTES);
-        Self { reader, signers: Signers::default(), verifier, run, slots: Arc::default() }
+        let (signers, slots, searched) = Default::default();
+        Self { reader, signers, verifier, run, slots, searched }
     }
 
     /// Gives no set or proof that `signers` refuse, and lists no slot once they have refused it.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use keelway_log::LogReader;
 use keelway_types::SlotSet;
 
-use super::{Catalog, Key, Span, keys_before_format_4, union};
+use super::{Catalog, Key, SearchCache, Span, keys_before_format_4, union};
 use crate::{Checkpoint, LedgerError, Logged, decode_record, split_damage};
 
 /// The order in which a search gives segments.
@@ -32,6 +32,7 @@ pub struct Found {
 /// A search of the log, which may wait for the disk. After any error, begin another.
 pub struct Search<'a> {
     reader: &'a LogReader,
+    cache: Option<&'a SearchCache>,
     key: Key,
     order: Order,
     first_segment: u64,
@@ -51,13 +52,19 @@ impl Catalog {
         order: Order,
     ) -> Search<'a> {
         let (first_segment, (waiting, checkpoints)) = (reader.segments().start, Default::default());
-        let mut search = Search { reader, key, order, first_segment, waiting, checkpoints };
+        let mut search =
+            Search { reader, cache: None, key, order, first_segment, waiting, checkpoints };
         search.add_spans(&self.0, wanted);
         search
     }
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
+    /// Uses and adds to what other searches of the same log have read.
+    pub fn with_cache(self, cache: &'a SearchCache) -> Self {
+        Self { cache: Some(cache), ..self }
+    }
+
     /// Leaves out the segments before this one.
     pub fn from_segment(self, segment: u64) -> Self {
         Self { first_segment: self.first_segment.max(segment), ..self }
@@ -86,7 +93,11 @@ impl Search<'_> {
 
     fn read(&self, segment: u64, slots: &SlotSet) -> Result<Vec<Logged>, LedgerError> {
         let mut found = Vec::new();
-        for entry in self.reader.entries_of(segment)? {
+        let entries = match self.cache.filter(|_| self.key == Key::Slot) {
+            Some(cache) => cache.entries(self.reader, segment, slots)?,
+            None => self.reader.entries_of(segment)?,
+        };
+        for entry in entries {
             let record = decode_record(&entry)?;
             if self.key.of(&record).is_some_and(|slot| slots.contains(slot)) {
                 found.push(Logged { position: entry.position, record });
@@ -99,7 +110,13 @@ impl Search<'_> {
     fn split(&mut self, segments: Range<u64>, wanted: &SlotSet) -> Result<(), LedgerError> {
         let Range { start, end } = segments.start.max(self.first_segment)..segments.end;
         self.checkpoints.retain(|segment, _| [start, end].contains(segment));
-        let parts = self.checkpoint(end)?.map(|after| after.catalog.within(&(start..end)));
+        let cache = self.cache;
+        let mut read = || Ok(self.checkpoint(end)?.map(|after| after.catalog));
+        let catalog = match cache {
+            Some(cache) => cache.catalog(end, read)?,
+            None => read()?,
+        };
+        let parts = catalog.map(|it| it.within(&(start..end)));
         let is_finer = |part: &Span| part.segments != segments;
         if let Some(parts) = parts.filter(|parts| parts.iter().any(is_finer)) {
             self.add_spans(&parts, wanted);

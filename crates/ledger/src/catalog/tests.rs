@@ -44,7 +44,10 @@ impl BareLog {
 
 /// Where the wanted records are, and the segments that can't be read.
 fn find(reader: &LogReader, catalog: &Catalog, slots: Range<u64>) -> (Vec<Position>, Vec<u64>) {
-    let mut search = catalog.search(reader, Key::Slot, &SlotSet::from_runs([slots]), Order::Log);
+    positions_in(catalog.search(reader, Key::Slot, &SlotSet::from_runs([slots]), Order::Log))
+}
+
+fn positions_in(mut search: Search<'_>) -> (Vec<Position>, Vec<u64>) {
     let (mut positions, mut damaged) = (Vec::new(), Vec::new());
     while let Some(found) = search.next_segment().unwrap() {
         match found.records {
@@ -75,10 +78,17 @@ fn every_record_is_found_or_said_to_be_hidden_through_trims_damage_and_scattered
             bare.disk.rot_at(&format!("{:010}.segment", cut + 1), 60);
         }
         let reader = bare.open();
-        let catalog = Catalog::read(&reader).unwrap();
+        let (catalog, cache) = (Catalog::read(&reader).unwrap(), SearchCache::default());
         for first in (0..2_000).step_by(7) {
             let slots = first..first + rng.random_range(1..8);
             let (found, damaged) = find(&reader, &catalog, slots.clone());
+            let search = catalog.search(
+                &reader,
+                Key::Slot,
+                &SlotSet::from_runs([slots.clone()]),
+                Order::Log,
+            );
+            assert_eq!(positions_in(search.with_cache(&cache)), (found.clone(), damaged.clone()));
             assert!(damaged.iter().all(|&segment| Some(segment) == cut), "{damaged:?}");
             let logged = bare.records.iter().filter(|(slot, _)| slots.contains(slot));
             let readable = logged.map(|&(_, at)| at).filter(|at| {
@@ -98,5 +108,30 @@ fn a_search_reads_one_checkpoint_for_each_level_and_nothing_for_a_slot_that_is_n
         let before = bare.disk.reads();
         assert_eq!(find(&reader, &bare.catalog, slot..slot + 1).0.len(), records);
         assert!(bare.disk.reads() - before <= most_reads, "{}", bare.disk.reads() - before);
+    }
+}
+
+#[test]
+fn a_cached_search_finds_the_records_that_came_since_and_tells_far_slots_apart() {
+    const FAR: u64 = 5 + (1 << 32);
+    let (mut bare, cache) = (BareLog::new(), SearchCache::default());
+    for _ in 0..3 {
+        bare.add_segment([4, 5, FAR, 6]);
+        for _ in 0..2 {
+            let record = Record::Parked { slot: 5 };
+            let position = bare.log.append(&record.encode(), Default::default());
+            bare.log.commit().unwrap();
+            bare.records.push((5, position));
+            let reader = bare.log.reader();
+            for slots in [5..6, FAR..FAR + 1, 6..u64::MAX] {
+                let logged = bare.records.iter().filter(|(slot, _)| slots.contains(slot));
+                let wanted = SlotSet::from_runs([slots.clone()]);
+                let search = bare.catalog.search(&reader, Key::Slot, &wanted, Order::Log);
+                assert_eq!(
+                    positions_in(search.with_cache(&cache)).0,
+                    Vec::from_iter(logged.map(|it| it.1))
+                );
+            }
+        }
     }
 }

@@ -58,11 +58,34 @@ impl LogReader {
 
     /// Every entry of one segment.
     pub fn entries_of(&self, segment: u64) -> Result<Vec<Entry>, LogError> {
-        let (from, mut entries) = (Position::start_of(segment), Vec::new());
-        if !self.list_newest(from, usize::MAX, &mut entries)? {
-            let index = self.sealed_index(segment);
-            let index = index.map_err(|error| self.unless_trimmed(from, error))?;
-            index.list(from, usize::MAX, &mut entries);
+        self.entries_from(segment, 0)
+    }
+
+    /// Those of one segment from this offset on.
+    pub fn entries_from(&self, segment: u64, offset: u32) -> Result<Vec<Entry>, LogError> {
+        self.list_parts(segment, &[offset], usize::MAX)
+    }
+
+    /// The entries at these offsets of one segment. With no offset, it reads nothing.
+    pub fn entries_at(&self, segment: u64, offsets: &[u32]) -> Result<Vec<Entry>, LogError> {
+        self.list_parts(segment, offsets, 1)
+    }
+
+    /// Up to `most` entries from each of these offsets on.
+    fn list_parts(
+        &self,
+        segment: u64,
+        offsets: &[u32],
+        most: usize,
+    ) -> Result<Vec<Entry>, LogError> {
+        let (mut entries, mut sealed) = (Vec::new(), None);
+        for from in offsets.iter().map(|&offset| Position::new(segment, offset)) {
+            let max = entries.len().saturating_add(most);
+            if sealed.is_none() && !self.list_newest(from, max, &mut entries)? {
+                let index = self.sealed_index(segment);
+                sealed = Some(index.map_err(|error| self.unless_trimmed(from, error))?);
+            }
+            sealed.as_ref().inspect(|index| _ = index.list(from, max, &mut entries));
         }
         Ok(entries)
     }

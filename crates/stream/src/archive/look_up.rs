@@ -28,7 +28,7 @@ impl Archive {
         let mut wanted = SlotSet::default();
         wanted.insert_slots(slots);
         let catalog = self.with_slots(|slots| slots.catalog.clone()).unwrap_or_default();
-        Ok(catalog.search(&self.reader, key, &wanted, order))
+        Ok(catalog.search(&self.reader, key, &wanted, order).with_cache(&self.searched))
     }
 
     /// The lowest slot from `first` on that may have been closed within the log.
@@ -96,7 +96,8 @@ impl Archive {
         }
 
         let mut rows = Rows::new(if wanted.len() > 1 { MOST_READ_BYTES } else { usize::MAX });
-        let mut search = catalog.search(&self.reader, Key::Slot, &on_disk, Order::Log);
+        let search = catalog.search(&self.reader, Key::Slot, &on_disk, Order::Log);
+        let mut search = search.with_cache(&self.searched);
         while let Some(Found { slots, records, .. }) = search.next_segment()? {
             let records = records.unwrap_or_else(|error| {
                 damage.extend(slots.runs().flatten().map(|slot| (slot, error.clone())));

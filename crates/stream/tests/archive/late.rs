@@ -507,3 +507,28 @@ fn damage_to_a_slots_first_records_keeps_its_late_block_neither_out_nor_hidden()
     assert_eq!(archive.held_in(1..2).unwrap().slots[&1].last_root, Some(blocks[1][4].root));
     assert_eq!(fetch(&archive, 1, &blocks[1][4].root), Some(payload(1, 0)));
 }
+
+/// Bug 13940. The blocks are logged in a scattered order, so the catalog names most segments for each slot.
+#[test]
+fn checking_late_blocks_reads_only_the_segments_that_have_their_slots() {
+    const SLOTS: u64 = 600;
+    let options = Options { segment_bytes: 256 << 10, ..Options::new(CHAIN, rig::ROOMY_BYTES) };
+    let mut node = rig::TestNode::with(options);
+    for first in (0..SLOTS).step_by(10) {
+        let block = |number| rig::block_of(1 + number * 37 % SLOTS, &[(4, 0)]);
+        let blocks = Vec::from_iter((first..first + 10).map(block));
+        node.send(blocks.iter().flat_map(|it| &it.sets));
+    }
+    let (archive, segments) = (Archive::new(node.log()), node.log().segments().count());
+    assert!(segments >= 10, "{segments}");
+    let reads_for = |slots: Range<u64>| {
+        let before = node.disk.reads();
+        slots.for_each(|slot| drop(archive.check_late(slot).unwrap()));
+        node.disk.reads() - before
+    };
+    reads_for(1..SLOTS + 1);
+    let reads = reads_for(200..300);
+    println!("{reads} reads of {segments} segments");
+    // A segment's index takes one read, and the next segment's head says where it is.
+    assert!(reads <= 3 * 100, "{reads} reads of {segments} segments");
+}

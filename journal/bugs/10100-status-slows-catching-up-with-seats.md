@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** The ledger's thread took 45% of the node's time, and about half of that was `monitor/descent.rs`. Each review runs `common_ends`, which sorts 512 blocks by seat. `note_block` visits every later block.
 
-**A fix to try.** Review at most once a tick, and index the blocks by the ancestor at which their descent ends.
+**The part that is fixed.** Blocks are indexed by the slot at which their descent ends, so `note_block` visits only the block's own descendants. With sixteen seats it was the largest function of a starter, at 6% of its time, and is now under 1%.
+
+**What remains.** Each review still runs `common_ends`. It did not show in that profile, but the run with 32 seats was not repeated. Reviewing at most once a tick would remove it.

@@ -20,4 +20,6 @@ Repair then carried much of the load, over TCP on the same lossy link.
 
 **Fix.** A leader [sends all parity at once](../all-parity.md).
 
+At 38% loss, such a member's slowest block still takes 1.4 to 2.8 s, against about 1 s where nobody steers. [The journal](../near-relays-stay-the-default.md) has the trials.
+
 **Test.** `a_member_that_loses_a_quarter_of_its_packets_keeps_up_as_it_does_with_the_tree`.

@@ -2,15 +2,16 @@
 lacks 20 blocks of 2 kB.
 
 Exit 1 if it does not have them after 30 s. With control=1, the chain has one seat at 400 ms.
+way=dst narrows its downlink instead. blocks=N sets their number, and wait=S the time.
 """
 
-from rigs.basics import CONTROL, now, opt, until, within
+from rigs.basics import CONTROL, now, opt, sleep, until, within
 from rigs.blocks import Key, flat
 from rigs.cluster import main
 from rigs.commands import report, why_not_ready
 from rigs.rounds import Rounds
 
-BLOCKS = 20
+BLOCKS = opt("blocks", 20)
 
 
 async def has_all(node):
@@ -26,11 +27,12 @@ async def case(net):
     await node.stop()
     for slot in range(net.tip() - BLOCKS, net.tip()):
         net.send(flat(rounds.block(slot)), holders)
+        await sleep(0.002)
     for holder in holders:
         await until(lambda holder=holder: has_all(holder), 20)
-    net.throttle([node], opt("rate", "128kbit"), "src")
+    net.throttle([node], opt("rate", "128kbit"), opt("way", "src"))
     assert await node.start()
-    came = await within(lambda: has_all(node), 30)
+    came = await within(lambda: has_all(node), opt("wait", 30))
     net.say(f"after {now() - node.started:.0f} s it has all: {came};", await why_not_ready(node))
     return not came
 

@@ -23,8 +23,8 @@ The changes were not timed one by one. Blocks whose slots have ended had a cause
 
 ## The rules
 
-- A partner whose offers the node is working through is polled only for fresh slots, and a survey leaves out what it has offered.
-- A long poll is packed, and has time while its answer moves.
+- A partner whose offers the node is working through is polled for the whole window only every 20 s, and a survey leaves out what it has offered.
+- A long poll is packed, and has time while its answer moves. At first that let one member with a slow uplink keep a starter unready for 39 s, so it ends once enough ready peers' lists are held.
 - Transfers keep a quarter of a peer's rate.
 
 | Not built | Why not |

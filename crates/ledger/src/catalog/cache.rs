@@ -22,11 +22,14 @@ const MOST_CATALOGS: usize = 16;
 /// For all searches of one log. A durable record never changes, so nothing here goes out of date.
 #[derive(Default)]
 pub struct SearchCache {
-    /// The one that was used last is first. Each has its number of records as of that use.
-    segments: Mutex<VecDeque<(u64, usize, Arc<Mutex<Places>>)>>,
+    /// The one that was used last is first.
+    segments: Mutex<VecDeque<Segment>>,
     /// Those of the checkpoints of these segments, newest first.
     catalogs: Mutex<VecDeque<(u64, Catalog)>>,
 }
+
+/// A segment's number, how many records it had at its last use, and their places.
+type Segment = (u64, usize, Arc<Mutex<Places>>);
 
 /// Where one segment has the records of each slot.
 #[derive(Default)]

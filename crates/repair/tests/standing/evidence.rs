@@ -231,3 +231,20 @@ fn a_poll_covers_the_whole_window_after_a_change_to_fewer_seats() {
     });
     assert_eq!(first_polled, Some(4000));
 }
+
+/// Member 3 is on a slow link, and its list moves for ever.
+#[test]
+fn a_slow_list_holds_up_a_start_only_while_the_others_may_all_be_lies() {
+    let seconds_until_ready = |listing: usize| {
+        let mut node = Node::new(0, 4, 0, TIP - 10);
+        while !node.is_ready() && node.now.as_secs() < 100 {
+            node.step(|peer, request| {
+                (peer <= listing).then(|| list(TIP - 10..TIP, true, request))
+            });
+            node.repairer.on_poll_moving(key(3), node.now);
+        }
+        node.now.as_secs()
+    };
+    let (two, one) = (seconds_until_ready(2), seconds_until_ready(1));
+    assert!(two < 12 && (40..60).contains(&one), "{two} s and {one} s");
+}

@@ -61,9 +61,12 @@ impl FilingPace {
 
     /// If they were paced, `waited_from` is when reports began to wait.
     pub fn note_taken(&mut self, reports: usize, waited_from: Option<Duration>, now: Duration) {
-        let rates = 1 + self.waiting / WAITING_PER_RATE;
-        let time = TIME_PER_REPORT * reports as u32 / rates as u32;
-        waited_from.inspect(|&since| self.bucket.charge(time, now.min(since + USUAL_STEP)));
+        if let Some(from) = waited_from.map(|since| now.min(since + USUAL_STEP)) {
+            // At a raised rate, making up for a long step would take longer than that step did.
+            let makes_up = from.max(self.bucket.due(Duration::ZERO)) < now;
+            let rates = if makes_up { 1 } else { 1 + self.waiting / WAITING_PER_RATE };
+            self.bucket.charge(TIME_PER_REPORT * reports as u32 / rates as u32, from);
+        }
         self.waiting -= reports;
     }
 
@@ -94,5 +97,24 @@ impl FilingPace {
     /// From when more paced reports may be taken.
     pub fn due(&self) -> Duration {
         self.bucket.due(BURST)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_step_is_made_up_for_at_the_usual_rate_however_many_reports_wait() {
+        let taken_after = |ms| {
+            let (mut pace, now) = (FilingPace::default(), Duration::from_secs(1));
+            pace.note_queued(&FairQueue::<()>::default(), 9, 5_000);
+            while pace.due() <= now {
+                pace.note_taken(REPORTS_PER_TURN, Some(now - Duration::from_millis(ms)), now);
+            }
+            5_000 - pace.waiting
+        };
+        assert!((150..200).contains(&taken_after(1)), "{}", taken_after(1));
+        assert!((750..900).contains(&taken_after(24)), "{}", taken_after(24));
     }
 }

@@ -22,3 +22,20 @@ This is the last row of [bug 540](540-dear-honest-sets-past-the-cpu.md), which w
 If a wave of their drops then shrinks the pool, the oldest sets left are honest ones: one run dropped them at 98 ms. A sync of over 50 ms also loses blocks, since the recovered sets then need as much again.
 
 **Test.** `late_sets_at_least_memory.py k=2 rate=100000 sets=1200`. It also stays among bug 540's timed scripts.
+
+## A second try
+
+A trace of the honest drops showed 4.2 MB of the liars' drops waiting for the log, in a pool of 21 MB. Two rules were added: up to 4 MiB of such drops push out no young set, and a slot's size is judged against the median holder if that is below the average.
+
+`late_sets_in_a_small_pool_outlast_seven_liars_and_the_reports_of_their_drops` plays the case in simulated time. These are its honest sets that were dropped:
+
+| Pool, MiB | 16 | 17 | 18 | 19 | 20 | 22 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 383 | 465 | 650 | 341 | 664 | 393 |
+| Waiting drops push out no young set | 442 | 474 | 430 | 332 | 0 | 0 |
+| That, and the median | 106 | 0 | 0 | 0 | 0 | 0 |
+
+With AVX2, the script kept every block in 2 runs of 5 before, and in 8 of 11 after. The three losses came while the machine was very busy, and were not traced. The pool can be as small as 16.5 MiB there, so the bug stays open.
+
+Two more rules did not help in a pool of 15 MiB, where 236 sets are dropped: they left 92 and 129. They are the commits "Count the memory as crowded by young sets, whatever old ones are left" and "Judge a flood of lone fragments by the memory that larger sets leave".
+Each liar may always hold a few hundred sets, and seven of those are the 4 MB that the honest slot leaves. Dropping a liar's young set in place of the oldest would end that, but the node promises to drop the oldest.

@@ -1,6 +1,6 @@
 # 11037: a forger can hide an equivocation
 
-Status: open
+Status: fixed
 
 Found by a model testing the packet path.
 
@@ -14,6 +14,11 @@ Found by a model testing the packet path.
 
 **Cause,** by reading. `old_packets.rs` in the node keeps 64 unchecked packets, and each check rests 50 times as long as it took. The second case is bug 12302's. In the third, packets of a closed slot inside the window are not held against the log.
 
-**A fix to try.** Check old packets' signatures first, at the workers' pace, and pace only the searches of the log. Send a closed slot's packets the same way.
+**Fix.** The second case went with bug 12302. For the others, a closed slot's packets now go the way of old ones, and that way has two steps.
+Signatures are checked in batches, and roots are looked up in the archive's index, on a third of a thread. Only roots that the log lacks wait for the slow reads, by leader. So neither forgeries nor replays take their place.
 
-**Test.** `forger_hides_equivocations.py` shows the first case.
+**Cost.** Up to a third of a core while old packets flood the node, and 1.6 MB for those that wait. Before, each worker had checks of its own, at 2% of a thread.
+
+**Result.** All 20 equivocations were reported beside 2,000 and 20,000 forgeries a second. Faster forgers are [bug 13801](13801-fast-forger-hides-old-conflicts.md).
+
+**Tests.** `forger_hides_equivocations.py`, `a_closed_slots_packet_is_kept_for_a_check_against_the_log` and `a_flood_of_one_lane_neither_keeps_out_nor_holds_up_another`.

@@ -1,6 +1,6 @@
 # 12304: hostile seats that change keys make honest slots expire
 
-Status: open
+Status: fixed
 
 Found by a model testing chains with several seats.
 
@@ -10,6 +10,11 @@ Found by a model testing chains with several seats.
 
 **Cause,** by reading. `limit_open_slots` in the sequencer ranks by key, and each hostile key has no more open slots than an honest one. The limit by seat counts only slots that have stalled for a second.
 
-**A fix to try.** Share by seat first, and by key within it. The pool, the queues and the relay also share by key, and have the same weakness.
+**Fix.** One order, `by_share`, decides who loses open slots and rows. Seats share equally. Within a seat, the slots within a second of the tip come first, and keys share the rest.
+Seat and key alone are not enough: a seat that has just passed to an honest key still has its hostile keys' old slots, one for each.
 
-**Test.** `hostile_keys_expire_honest_slots.py`.
+**Cost.** One more sort, and only while a limit is reached. A key with several seats now has a share for each.
+
+**Not changed.** The pool, the queues and the relay still keep an account for each key. Those go by cost for each packet, so many keys gain only each account's free allowance. No run has shown a loss through that, and none has looked for one.
+
+**Tests.** `hostile_keys_expire_honest_slots.py`, and `hostile_keys_that_each_open_one_slot_expire_no_honest_one_even_of_their_own_seat`.

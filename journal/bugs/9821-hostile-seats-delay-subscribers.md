@@ -12,3 +12,7 @@ In [runs of 30 s](../figures-of-0.8.0.md), a subscriber's p99 was 6.8 and 9.7 ms
 **What was tried.** See [several proposers on one node](../seats.md#who-pays), and [cursors with seats](../log-to-consumer.md#cursors-with-seats).
 
 **A fix to try.** Let a consumer ask for one cursor in each batch.
+
+## Bursts of tiny sets
+
+[A later trace](../hostile-seats.md) found honest sets waiting behind the tiny ones in the ledger, which now spreads those out. The aim of 6 ms is not met in every run.

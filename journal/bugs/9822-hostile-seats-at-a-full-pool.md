@@ -19,3 +19,8 @@ Both runs had [smaller signature tables](../cost-of-a-set.md), on a machine with
   and the ledger and the API went nearly idle for 0.1 s. That run's longest sync took 80 ms. The pool was then three times as busy as usual for 0.6 s.
 
 So the delay there is not in the workers. It looks like a slow sync, after which the follower reads from the disk because the log's cache is small. That is not proven, and needs a run on a quiet disk.
+
+## The small cache
+
+[A later trace](../hostile-seats.md#a-small-cache) bore that guess out, and with several seats the cache is now filled before the rows. It also keeps its loan while stale sets fill the memory.
+At the least limit the cache is still 2 MB. Lost blocks showed only while the node or its senders were short of CPU, and no run has shown that they are gone.

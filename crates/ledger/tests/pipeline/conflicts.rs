@@ -289,3 +289,13 @@ fn a_batch_keeps_the_packets_that_show_most_of_an_old_set() {
     let telling = sets.iter().flat_map(|set| [set.data().last().unwrap(), &set.parity()[0]]);
     assert!(rig.pipeline.worker.refused.iter().eq(telling));
 }
+
+/// Bug 11037.
+#[test]
+fn a_closed_slots_packet_is_kept_for_a_check_against_the_log() {
+    let (mut rig, sets) = (Rig::new(), block(9, &[SMALL]));
+    rig.pipeline.shared.owner().command(keelway_types::Command::Close { slot: 9 });
+    rig.send(&sets[0].data()[..1]);
+    assert_eq!(rig.pipeline.counters()[Outcome::SlotClosed], 1);
+    assert_eq!(rig.pipeline.worker.refused, sets[0].data()[..1]);
+}

@@ -9,7 +9,7 @@ Bugs [9700](bugs/9700-few-blocks-far-past-the-cpu.md), [9802](bugs/9802-peak-flo
 
 So a node that could just hold a load never recovers from its first stall. The only cheap place to shed is the kernel.
 
-[The architecture](../docs/internals/architecture.md#past-the-cpu) has the rule that came of this.
+A node without peers now [skips whole slots](skipping-slots.md), and no longer shuts its queue. It still narrows that, but only when the sockets are about to overflow.
 
 ## Finding the cause
 

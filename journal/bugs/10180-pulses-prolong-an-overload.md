@@ -12,6 +12,6 @@ Found by a model that tested the kernel's dropping of slots. No release has it.
 
 **Fix.** Queues no longer shut early, nor in a flood. See [past the CPU](../past-the-cpu.md#two-ways-to-shut-that-were-taken-out).
 
-**Test.** `a_lone_queue_is_shut_until_it_is_read_or_the_load_ends_and_then_only_by_another_overflow`, `no_queue_is_shut_during_a_flood_and_none_is_narrow_after_it`, and `pulses_shut_out_slots.py`.
+**Test.** `pulses_shut_out_slots.py`. A lone node now [skips slots](../skipping-slots.md) in place of shutting, and `no_forger_has_a_slot_skipped_by_a_node_with_twice_the_cpu_that_it_needs` covers that.
 
 **On a busy machine** the script can fail without this bug, since the node is slow to work off the first flood. At a load of 150, ac700273 lost 0 or 1 of the 8 blocks in two runs of one build, and 5 in both runs of another.

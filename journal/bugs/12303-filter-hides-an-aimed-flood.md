@@ -1,6 +1,6 @@
 # 12303: with the filter, a node loses blocks that plain sockets keep
 
-Status: open
+Status: fixed
 
 Found by a model testing the packet path.
 
@@ -8,8 +8,10 @@ Found by a model testing the packet path.
 
 **How it shows.** One socket of four overflowed by 29,000 packets, and a block was lost. With `kernel-filter = "off"` nothing overflows.
 
-**Cause,** by reading. Steering learns the sockets' shares only from packets that are read from sockets (`port/src/reader.rs`). The ring takes them all, so steering never sees the aim, and goes on when the ring fills.
+**Cause.** Steering learns the sockets' shares only from packets that are read from sockets. The ring takes them all, so steering never saw the aim, and went on when the ring filled.
 
-**A fix to try.** With a ring, spread packets at random, since the sockets are then only a reserve. Or count the shares in the filter.
+**Fix.** Behind a ring, packets are spread at random. The sockets are then only a reserve.
 
-**Test.** `filter_hides_aimed_flood.py`.
+**Cost.** What overflows the ring is read without steering, which takes 10 to 25% more CPU.
+
+**Tests.** `a_flood_that_is_aimed_at_one_socket_overflows_a_ring_into_all`, and `filter_hides_aimed_flood.py`.

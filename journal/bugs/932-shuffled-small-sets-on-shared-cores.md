@@ -1,6 +1,6 @@
 # 932: shuffled blocks of small sets are still lost on shared cores
 
-Status: open
+Status: limit
 
 Found by a model that ran the scripts of fixed bugs on a busy machine. It is what is left of bugs [244](244-shuffled-blocks-lost.md) and [540](540-dear-honest-sets-past-the-cpu.md), whose scripts can fail there.
 
@@ -52,3 +52,8 @@ The sockets no longer overflow: no run lost a packet there. With `spin=8 k=8` th
 With `spin=4 k=8` it finished all in three runs. So it still lacks CPU for these sets.
 
 One later run, with [slow sets gathered](../gathering-slow-sets.md), finished all 12 on 1.2 cores, with a p99 of 7 s. Nothing was changed for this bug: its packets go aside and the sockets don't overflow, so [the kernel drops no slot](../past-the-cpu.md).
+
+## With skipped slots
+
+Such a block takes about 1 s of a core, and one comes every 0.4 s. So 1.2 cores can finish 48% of them, and no node could do better. The node now [skips whole slots](../skipping-slots.md) before its port overflows.
+In one run side by side with AVX2, it finished 7 blocks of 12 on 1.2 cores, where it had finished 3 on 1.3. That is over 48%, since it works off its backlog after the load has ended.

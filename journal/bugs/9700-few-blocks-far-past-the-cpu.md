@@ -11,10 +11,12 @@ On a busy machine, `'round:3 --forgers'` also lost 0, 15 and 1 of 960 blocks, in
 
 **Cause.** What overflows the ring is read from the sockets, at about twice the cost, so even one block's backlog overflows those too. In a flood the queue is never shut, so the node loses a part of each slot.
 
-**Partly fixed.** A flood now narrows the queue to the newest slots. Shutting it early, or in a flood, let a forger [cost honest blocks](10180-pulses-prolong-an-overload.md), and was taken out. See [past the CPU](../past-the-cpu.md) for the figures.
+**Mostly fixed.** The node [skips whole slots](../skipping-slots.md) that would not fit, and its ring is twice as large. With a share f of the CPU that it needs, it finishes over 0.8 f of the blocks from about f = 0.55.
+`peak:6` on one core finished 12 blocks of 30 in place of none, and the round load 837 of 1,280 in place of 375.
 
-**What is left.** With AVX2, `peak:6` on one core still finishes 0 to 4 blocks of 30. A block is lost if it overflows the ring and the sockets by itself. A node that is behind has finished none of the sets that are coming, so the kernel drops no copy, and all 200,000 packets of a block at peak load must wait.
+**What is left.** On one core, f = 0.5 kept 10 and 11 blocks of 30, and f = 0.4 kept 5. A block of N packets needs room for (1 − f) × N, and 0.8 f takes (1 − 0.4 f) × N. At full load that is 72,000 and 101,000 for f = 0.4, and such a node can count on 92,000.
+Without the filter it has only the sockets' 44,000. A node that a flood puts past its CPU skips nothing, since a forger would then choose the slots.
 
-**A fix to try.** While the ring is full, have the kernel drop exact repeats, by a keyed hash of the whole datagram. A hash of the header alone would let a forger's early copy hide the real fragment.
+**A fix to try.** A ring of 131,072 cells where the limit has room, which takes 88 MiB more.
 
-**Test.** `overload_spoils_every_block.py fifths=12 blocks=28`.
+**Tests.** `half_the_cpu_spoils_blocks.py share=0.2` shows what is left. The fixed part has that script with its usual share, `overload_spoils_every_block.py fifths=12 blocks=28`, and `a_node_keeps_four_fifths_of_the_blocks_that_its_cpu_allows_and_all_with_a_fifth_to_spare`.

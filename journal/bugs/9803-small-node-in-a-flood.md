@@ -1,6 +1,6 @@
 # 9803: a node with little memory or one worker loses most blocks in a flood
 
-Status: open
+Status: fixed
 
 Found by a model that measured the sieve.
 
@@ -10,13 +10,11 @@ Found by a model that measured the sieve.
 
 **Cause.** The idle cores had no worker: those settings leave one or two, and they were busy. With a ring of 32,768 cells they just held the flood. A small ring overflowed at the first stall, and a packet from the sockets costs ten times as much to read, so they never caught up.
 
-**Partly fixed.** When a flood fills the sockets, the kernel drops the slots before those that are sending, which is nine tenths of a flood over the window. At 256 MiB, four runs then kept 0 to 10 blocks of 15. Shutting the queue too kept 7 to 13, but let a forger cost other nodes blocks. See [past the CPU](../past-the-cpu.md).
+**Fix.** Workers and ring got what the other parts of the memory left. A node without peers now pays for up to six workers and a ring of 4,096 cells first, with up to a quarter of its rows. With `owners = 1` it gets the usual ring.
+At 256 MiB, three runs kept all 15 blocks, against 7, 0 and 0. [The figures](../skipping-slots.md#real-nodes) show that a larger ring adds nothing. [Earlier tries](../past-the-cpu.md) had the kernel drop old slots, and lent one more worker.
 
-A node without peers now also gets [one more worker](../least-memory.md) than its limit has room for. That did not help here: with 200 ms slots, 256 MiB is within 5 MiB of the least.
-Three runs kept 0, 14 and 1 blocks of 15 on three workers, against 11, 0 and 11 on two.
+**Cost.** At the least limit, the largest slots end early if over a fifth of the leaders lie, where it took a third.
 
-**What is left.** The sieve holds half of a ring of 2,048 cells, and the workers' batches a quarter, so 0.3 ms are left for a stall. With `owners = 1`, the sockets overflow within 20 ms, before the flood is known as one.
+**What stays.** `owners = 1` gives the node one core for its packets. Full load takes about 0.9 of that, so 700,000 further packets a second would have to cost under 0.15 µs each, and an aimed forgery costs over 1. Three such runs kept 6 blocks of 7, before and after.
 
-**A fix to try.** Give the ring 12 MiB before the limit goes to other parts, or copy parked packets out of a small ring. The second kept 9 and 10 blocks against 6 and 9, but its 10 MB have no budget.
-
-**Test.** `flood_outruns_node.py case=memory`. The fixed part has `only_a_flood_that_fills_the_sockets_narrows_a_lone_queue` and `the_kernel_drops_just_the_slots_that_a_lone_queue_shuts_out`.
+**Tests.** `a_lone_nodes_workers_and_ring_are_paid_for_first`, and `flood_outruns_node.py case=memory`.

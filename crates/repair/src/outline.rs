@@ -96,12 +96,12 @@ impl View {
     }
 
     /// Fills in the slots, given an earlier view and the slots that have had a record since.
-    /// `read` gives what the log holds of one, and the last index of its block.
+    /// `read` gives what the log holds of one, the last index of its block, and whether its parent may be earlier.
     pub(crate) fn fill(
         &mut self,
         earlier: Option<(Self, SlotSet)>,
         extra_slots: u64,
-        read: impl Fn(u64) -> (Holding, u32),
+        read: impl Fn(u64) -> (Holding, u32, bool),
     ) {
         let mut busy = BTreeSet::new();
         if let Some((earlier, logged)) = earlier {
@@ -121,10 +121,11 @@ impl View {
         let Outline { slots, changed, partial_sets, .. } = &mut self.outline;
         let unread = changed.as_ref().map_or(slots.clone(), |it| it.intersection(slots));
         for slot in unread.runs().flatten() {
-            let (holding, last_index) = read(slot);
+            let (holding, last_index, has_far_parent) = read(slot);
             let ended = holding.id.is_some() || self.lacking.decided().contains(slot);
             let partial_sets = partial_sets.remove(&slot).unwrap_or_default();
-            let mut mine = SlotView { holding, ended, unended_below: 0, partial_sets };
+            let mut mine =
+                SlotView { holding, ended, unended_below: 0, partial_sets, has_far_parent };
             mine.unended_below = mine.prefix_end().min(last_index);
             match mine.is_busy() {
                 true => busy.insert(slot),

@@ -224,7 +224,12 @@ impl World<'_> {
             let partial_sets = lacking.map(partial).filter(|set| !set.1.is_empty()).collect();
             (
                 slot as u64,
-                SlotView { ended: holding.id.is_some(), holding, unended_below: 0, partial_sets },
+                SlotView {
+                    ended: holding.id.is_some(),
+                    holding,
+                    partial_sets,
+                    ..SlotView::default()
+                },
             )
         };
         let slots =

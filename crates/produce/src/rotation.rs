@@ -95,12 +95,16 @@ impl Rotation {
         Self { epochs_ahead: epochs.max(EPOCHS_AHEAD), ..self }
     }
 
+    /// The slot's leader, whether or not the rotation has ended by then.
+    pub fn leader(&self, slot: u64) -> &PublicKey {
+        &self.keys[self.cycle[(slot % self.cycle.len() as u64) as usize] as usize]
+    }
+
     /// The slot at which the rotation ends for good: the first for which `others` name another leader. Otherwise a
     /// retired key would lead again once they ran out. An end that was `noted` earlier still counts, since the
     /// leaders that began there may have been deleted, unless all other leaders have been taken back.
     pub fn end_before(&self, others: &Schedule, noted: Option<u64>) -> Option<u64> {
-        let own = |slot| &self.keys[self.cycle[(slot % self.cycle.len() as u64) as usize] as usize];
-        let (first, _) = others.iter().find(|&(slot, leader)| leader != own(slot))?;
+        let (first, _) = others.iter().find(|&(slot, leader)| leader != self.leader(slot))?;
         Some(first.min(noted.unwrap_or(first)))
     }
 

@@ -101,13 +101,17 @@ impl Layers {
         self.rotation_end = self.others_begin.and_then(|_| self.rotation_end_by(&given));
     }
 
+    /// The rotation and its end, if the other leaders are all still to come. Those that began there may then have
+    /// been a mistake that is corrected.
+    pub fn doubted_rotation_end(&self, tip: u64) -> Option<(Arc<Rotation>, u64)> {
+        let end = self.rotation_end.filter(|&end| end <= tip && self.others_begin > Some(tip));
+        self.rotation.clone().zip(end)
+    }
+
     /// Notes the rotation's end once the `tip` has reached it. Returns whether that changes the leaders.
-    ///
-    /// If the other leaders are all still to come, those that began earlier were a mistake and have been corrected.
-    /// A stored tip can't show that, since the chain may have passed the leaders that were deleted.
-    pub fn note_rotation_end(&mut self, tip: u64, is_tip_new: bool) -> bool {
+    pub fn note_rotation_end(&mut self, tip: u64, mistaken_end: Option<u64>) -> bool {
         let was_mistaken =
-            is_tip_new && self.others_begin > Some(tip) && self.rotation_end <= Some(tip);
+            self.doubted_rotation_end(tip).is_some_and(|it| Some(it.1) == mistaken_end);
         let is_noted = self.notes.rotation_end == self.rotation_end;
         self.notes.rotation_end =
             self.rotation_end.filter(|&end| !was_mistaken && (is_noted || end <= tip));

@@ -5,9 +5,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelway_ledger::LedgerError;
 use keelway_log::state_file::{read_text, replace_text};
 use keelway_log::{Disk, RealDisk};
 use keelway_pool::Queue;
+use keelway_produce::Rotation;
+use keelway_stream::archive::Archive;
 use keelway_types::{Parameter, SeatChange};
 
 use crate::core::Core;
@@ -15,6 +18,8 @@ use crate::core::Core;
 const SEATS_FILE: &str = "seats";
 const ROTATION_END_FILE: &str = "rotation-end";
 const BEGUN_FILE: &str = "chain-begun";
+/// A schedule may name the rotation's own leader for some slots, but hardly for so many blocks in a row.
+const BLOCKS_CHECKED: usize = 256;
 const STORE_EVERY: Duration = Duration::from_millis(500);
 
 /// Small files of the data folder. Each is there only if it has something to say.
@@ -39,16 +44,13 @@ impl ChainNotes {
         Self { seats: seats.unwrap_or_default(), rotation_end, begun }
     }
 
-    fn of(core: &Core) -> Self {
+    fn of(core: &Core, mistaken_end: Option<u64>) -> Self {
         let steps = core.tip.lock().timing().steps(Parameter::Proposers);
         let seats = steps.into_iter().map(|(from_slot, seats)| SeatChange { from_slot, seats });
         let seats = Some(Vec::from_iter(seats)).filter(|it| *it != [SeatChange::default()]);
-        // This is read before the tip, which may be the stored one until then.
-        let has_new_tip = core.layers.lock().has_new_tip;
-        let is_tip_new = has_new_tip || core.tip.lock().host().tip.is_none();
         let (tip, mut layers) = (core.window().tip, core.layers.lock());
         // A start may not have read every schedule file yet.
-        if core.has_read_schedules.initialized() && layers.note_rotation_end(tip, is_tip_new) {
+        if core.has_read_schedules.initialized() && layers.note_rotation_end(tip, mistaken_end) {
             core.apply_leaders(&mut layers);
         }
         Self { seats: seats.unwrap_or_default(), ..layers.notes }
@@ -90,11 +92,43 @@ impl Core {
     }
 }
 
+/// The rotation's noted end, if the schedule that began there has been taken back before it had a block.
+/// A schedule that has run out and was deleted leaves the same files, and only the log tells the two apart.
+async fn mistaken_rotation_end(core: &Core) -> Option<u64> {
+    // A stored tip shows nothing, since the chain may have gone on into the leaders that it has yet to reach.
+    let has_new_tip = core.layers.lock().has_new_tip;
+    (has_new_tip || core.tip.lock().host().tip.is_none()).then_some(())?;
+    let (tip, archive) = (core.window().tip, core.archive.clone());
+    let (rotation, end) = core.layers.lock().doubted_rotation_end(tip)?;
+    let look = move || has_other_leaders_block(&archive, &rotation, end);
+    matches!(keelway_pool::run(Queue::Upkeep, look).await, Ok(false)).then_some(end)
+}
+
+/// Whether one of the newest blocks from the slot `first` on is not signed by the rotation's leader.
+fn has_other_leaders_block(
+    archive: &Archive,
+    rotation: &Rotation,
+    first: u64,
+) -> Result<bool, LedgerError> {
+    let mut end = u64::MAX;
+    for _ in 0..BLOCKS_CHECKED {
+        let Some((slot, _)) = archive.newest_block_below(end)?.filter(|it| it.0 >= first) else {
+            break;
+        };
+        let set = archive.read_sets(archive.sets_in(slot, 0..1)?).next().transpose()?;
+        if set.is_some_and(|it| !it.root_is_signed_by(rotation.leader(slot))) {
+            return Ok(true);
+        }
+        end = slot;
+    }
+    Ok(false)
+}
+
 /// Keeps the files up to date. A write that fails, as on a full disk, is tried again.
 pub async fn keep_stored(core: Arc<Core>) {
     let mut stored = core.layers.lock().notes_at_start.clone();
     loop {
-        let notes = ChainNotes::of(&core);
+        let notes = ChainNotes::of(&core, mistaken_rotation_end(&core).await);
         if notes != stored {
             // Weak, since a job that waits in the pool would keep the port taken after a stop.
             let weak = Arc::downgrade(&core);

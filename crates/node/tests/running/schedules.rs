@@ -346,6 +346,27 @@ fn a_stored_tip_does_not_bring_back_a_rotation_whose_successors_file_is_deleted(
     assert!(note.exists() && status.schedule.unwrap().slots_left == 0);
 }
 
+/// Bug 13952.
+#[tokio::test]
+async fn a_rotation_stays_ended_if_a_schedule_that_has_had_a_block_is_replaced_by_a_later_one() {
+    let mut rig = Rig::new(1);
+    rig.settings.rotation = vec![Keypair::from_seed([2; 32]).public().to_string().parse().unwrap()];
+    let (note, file) =
+        (rig.settings.data_dir.join("rotation-end"), rig.settings.schedule[0].join("0.json"));
+    let (node, block) = (rig.start(), rig.block(TIP, 1));
+    node.submit_fragments(block.fragments()).await.unwrap();
+    wait_for(&node, |it| it.blocks == 1 && note.exists());
+    node.stop().unwrap();
+
+    let later = (2 * TIP..3 * TIP).map(|slot| (slot, rig.leader.public()));
+    Schedule::from_leaders(later).write_file(&file).unwrap();
+    let node = rig.start();
+    // The node looks at its notes twice a second.
+    let status = wait_for(&node, |it| it.uptime_ms > 1500);
+    assert!(note.exists() && status.schedule.unwrap().slots_left == 0);
+    assert!(node.fetch_block(TIP, block.id()).await.unwrap().pieces.concat() == block.bytes);
+}
+
 /// Bug 13502.
 #[test]
 fn a_rotation_goes_on_if_the_schedule_that_ended_it_is_corrected_to_begin_later() {

@@ -8,8 +8,8 @@ It is what the fix of bug 13402 left.
 
 **Cause.** The blocks that its primary named are kept only in memory, and a log takes no block from before its start.
 
-**Fix.** A node with a primary or a spare writes `chain-begun` as soon as any block is named to it. The only member then offers no first block, unless it has `--cold-start`. The file does not name the block: it would have to be rewritten for each one, and a stale name would be offered as a parent.
+**Fix.** A spare, or the only member, writes `chain-begun` as soon as any block is named to it. It then offers no first block, unless it has `--cold-start`. At first the file counted only while the node was alone, and a model testing that began a second chain by listing a new, empty member. The file does not name the block: it would have to be rewritten for each one, and a stale name would be offered as a parent.
 
-**What it leaves.** A spare that has never heard its primary knows of no block, just like a sole member that has lost its disk.
+**What it leaves.** A spare that has never heard its primary knows of no block, just like a sole member that has lost its disk. Nor does a new spare of a node that has only this file, since no list can name a block without its id.
 
 **Test.** `lone_failover_begins_second_chain.py kill=1 restart=1`.

@@ -82,7 +82,7 @@ pub(crate) struct Evidence {
     pub later: Option<u64>,
     /// `None` if the node has no peers.
     pub lists: Option<Lists>,
-    /// See [`Node::has_heard_of_block`](crate::Node::has_heard_of_block). Lists are newer, so it counts only without them.
+    /// See [`Node::has_heard_of_block`](crate::Node::has_heard_of_block).
     pub has_heard_of_block: bool,
     /// For each of [`Self::old_blocks`].
     pub fetched: BTreeMap<BlockName, Fetched>,
@@ -141,7 +141,7 @@ impl Evidence {
                 None if self.lists.iter().any(|it| it.empty_below < round.start.max(1)) => {
                     Err(Doubt::MayHaveBegun)
                 }
-                None if self.lists.is_none() && self.has_heard_of_block => Err(Doubt::HasBegun),
+                None if self.has_heard_of_block => Err(Doubt::HasBegun),
                 None => Ok(None),
             },
         }

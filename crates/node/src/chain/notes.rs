@@ -2,12 +2,13 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use keelway_ledger::LedgerError;
 use keelway_log::state_file::{read_text, replace_text};
 use keelway_log::{Disk, RealDisk};
+use keelway_peers::net::Role;
 use keelway_pool::Queue;
 use keelway_produce::Rotation;
 use keelway_stream::archive::Archive;
@@ -74,13 +75,15 @@ impl ChainNotes {
 }
 
 impl Core {
-    /// A peer has named a block. Only a node with a primary or a spare can come to be the only member with no
-    /// block in its log, so no other notes that.
+    /// A peer has named a block. That is noted only if it is the node's primary or spare, since another member may lie.
     pub fn note_chain_begun(&self) {
         let version = Some(self.settings.chain_version);
-        if (self.settings.primary.is_some() || !self.settings.spares.is_empty())
-            && std::mem::replace(&mut self.layers.lock().notes.begun, version) != version
+        if self.layers.lock().notes.begun != version
+            && let Some(directory) = self.directory.get().and_then(Weak::upgrade)
+            && !self.readiness.lock().is_observer
+            && (directory.role() == Role::Spare || !directory.expects_peers())
         {
+            self.layers.lock().notes.begun = version;
             self.leading.notes_changed.notify_one();
         }
     }

@@ -98,6 +98,14 @@ fn a_block_that_is_too_far_back_to_name_begins_no_second_chain() {
     assert_eq!(evidence(None, &[&[far]], 99).on_new_chain().parent(), Err(Doubt::TooFar(far)));
 }
 
+/// Bug 13005.
+#[test]
+fn a_new_members_empty_list_does_not_outweigh_a_block_that_the_node_has_heard_of() {
+    let new = evidence(None, &[&[]], 99).on_new_chain();
+    assert_eq!(new.parent(), Ok(None));
+    assert_eq!(Evidence { has_heard_of_block: true, ..new }.parent(), Err(Doubt::HasBegun));
+}
+
 /// Bug 12007.
 #[test]
 fn after_a_halt_a_chain_of_ones_own_goes_on_from_the_newest_block_of_any_seat() {

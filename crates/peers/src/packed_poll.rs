@@ -18,7 +18,7 @@ const LONGEST_RUN: u8 = 64;
 /// A shorter poll is small enough as it is.
 const LEAST_SLOTS: usize = 1024;
 
-/// A [`Call`] with a poll. It is decoded as an ordinary one, whose fingerprints [`runs`] reads.
+/// A [`Call`] with a poll. It is decoded as an ordinary one, whose fingerprints [`Self::runs()`] reads.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub struct PackedPoll {
     id: u64,

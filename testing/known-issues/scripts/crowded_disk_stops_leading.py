@@ -2,9 +2,10 @@
 
 Exit 1 if the node goes on logging blocks and passes `status`, but can't lead.
 With control=1, the room stays free.
+With upgraded=1, the node then restarts with no room set aside, as after an upgrade.
 """
 
-from rigs.basics import CONTROL, until
+from rigs.basics import CONTROL, opt, until
 from rigs.blocks import flat
 from rigs.chains import leaders
 from rigs.cluster import Consumer, Node, main
@@ -25,8 +26,14 @@ async def case(net):
 
     for _ in range(30):
         await log_a_block(50)
+    if is_upgraded := opt("upgraded", 0):
+        await node.stop()
+        for note in node.data.glob("begun-slots*"):
+            note.unlink()
     if not CONTROL:
         fill_disk(node)
+    if is_upgraded:
+        await net.start([node])
     await log_a_block(1)
 
     (block := net.folder / "block").write_text("bytes")

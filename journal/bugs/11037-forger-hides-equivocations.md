@@ -15,7 +15,8 @@ Found by a model testing the packet path.
 **Cause,** by reading. `old_packets.rs` in the node keeps 64 unchecked packets, and each check rests 50 times as long as it took. The second case is bug 12302's. In the third, packets of a closed slot inside the window are not held against the log.
 
 **Fix.** The second case went with bug 12302. For the others, a closed slot's packets now go the way of old ones, and that way has two steps.
-Signatures are checked in batches, and roots are looked up in the archive's index, on a third of a thread. Only roots that the log lacks wait for the slow reads, by leader. So neither forgeries nor replays take their place.
+Signatures are checked in batches, and roots are looked up in the archive's index, on a third of a thread. Only roots that the log lacks wait for the slow reads, by leader. So forgeries and replays of logged sets don't take their place.
+A model testing that fix hid 9 of 20 by repeating one honest fragment of a set that was never finished. Such a fragment now waits only once, and what the ledger has no room for stays in its lane.
 
 **Cost.** Up to a third of a core while old packets flood the node, and 1.6 MB for those that wait. Before, each worker had checks of its own, at 2% of a thread.
 

@@ -30,6 +30,9 @@ const MOST_SUSPECTS: usize = 256;
 const MOST_REPEATS: usize = 64;
 /// So that a stalled log keeps few.
 const MOST_WITH_LEDGER: usize = 64;
+const LEDGER_POLL: Duration = Duration::from_millis(5);
+/// It is odd, so that the slots of one seat use them all.
+const LANES_PER_LEADER: u64 = 7;
 
 /// The checks of all workers' refused packets.
 pub struct OldPackets {
@@ -42,17 +45,16 @@ struct SignatureChecker {
     core: Arc<Core>,
     unchecked: Arc<Mutex<Waiting<Vec<u8>>>>,
     verifier: Verifier,
-    /// An answer for each fragment that waits for the ledger.
-    with_ledger: Vec<oneshot::Receiver<bool>>,
     to_compare: Arc<Mutex<ToCompare>>,
     comparer: Paced<Comparer>,
 }
 
 struct ToCompare {
-    /// By leader: those whose roots the log lacks.
-    suspects: Waiting<FragmentBuf>,
-    /// By slot. The index has only the start of each root, which a leader can match on purpose.
-    repeats: Waiting<FragmentBuf>,
+    /// Those of a logged slot whose roots the log lacks. Each leader has a few lanes.
+    suspects: Waiting<(Root, FragmentBuf)>,
+    /// The others, by slot. The index has only the start of each root, which a leader can match on purpose, and a slot
+    /// that it lacks may have incomplete sets.
+    repeats: Waiting<(Root, FragmentBuf)>,
 }
 
 struct Comparer {
@@ -60,6 +62,8 @@ struct Comparer {
     to_compare: Arc<Mutex<ToCompare>>,
     /// The last logged sets that packets were of. Of any other set, each packet may show more than the last.
     recent: VecDeque<Root>,
+    /// An answer for each fragment that waits for the ledger.
+    with_ledger: Vec<oneshot::Receiver<bool>>,
 }
 
 impl OldPackets {
@@ -70,13 +74,13 @@ impl OldPackets {
             core: core.clone(),
             to_compare: to_compare.clone(),
             recent: VecDeque::new(),
+            with_ledger: Vec::new(),
         };
         let unchecked = Arc::new(Mutex::new(Waiting::new(MOST_UNCHECKED)));
         let checker = SignatureChecker {
             core,
             unchecked: unchecked.clone(),
             verifier,
-            with_ledger: Vec::new(),
             to_compare,
             comparer: Paced::new(comparer),
         };
@@ -140,23 +144,20 @@ impl SignatureChecker {
         slot <= window.last
     }
 
-    fn sort(&mut self, authentic: Authentic<'_>) {
-        let fragment = authentic.fragment();
-        let (key, copy) = (fragment.key(), fragment.to_buf());
-        let logged = neighbours(&self.core, fragment);
-        if logged.iter().any(|set| set.start() == key.index && set.may_have_root(authentic.root()))
-        {
-            self.to_compare.lock().repeats.push(key.slot, copy);
+    fn sort(&self, authentic: Authentic<'_>) {
+        let (fragment, root) = (authentic.fragment(), *authentic.root());
+        let (key, logged) = (fragment.key(), neighbours(&self.core, fragment));
+        let is_repeat =
+            logged.iter().any(|set| set.start() == key.index && set.may_have_root(&root));
+        let (item, mut waiting) = ((root, fragment.to_buf()), self.to_compare.lock());
+        let id = |(root, copy): &(Root, FragmentBuf)| (*root, copy.view().position());
+        if is_repeat || logged.is_empty() {
+            waiting.repeats.push_new(key.slot, item, id);
         } else {
-            // Only the sequencer knows the sets that are incomplete.
-            self.with_ledger.retain(oneshot::Receiver::is_empty);
-            if self.with_ledger.len() < MOST_WITH_LEDGER {
-                self.with_ledger.push(self.core.enter(vec![Arrival::OldFragment(copy.clone())]));
-            }
-            if !logged.is_empty() {
-                self.to_compare.lock().suspects.push(authentic.signer().0[0].into(), copy);
-            }
+            let lane = u64::from(authentic.signer().0[0]) + key.slot % LANES_PER_LEADER;
+            waiting.suspects.push_new(lane, item, id);
         }
+        drop(waiting);
         self.comparer.wake();
     }
 }
@@ -173,20 +174,25 @@ fn neighbours(core: &Core, fragment: Fragment<'_>) -> Vec<ArchivedSet> {
 
 impl Checker for Comparer {
     fn check_next(&mut self) -> Option<Duration> {
+        self.with_ledger.retain(oneshot::Receiver::is_empty);
+        if self.with_ledger.len() >= MOST_WITH_LEDGER {
+            return Some(LEDGER_POLL);
+        }
         let mut waiting = self.to_compare.lock();
-        let fragment = waiting.suspects.pop().or_else(|| waiting.repeats.pop())?;
+        let (root, fragment) = waiting.suspects.pop().or_else(|| waiting.repeats.pop())?;
         drop(waiting);
-        self.compare(fragment.view());
+        self.compare(fragment.view(), root);
         Some(Duration::ZERO)
     }
 }
 
 impl Comparer {
-    fn compare(&mut self, fragment: Fragment<'_>) {
-        let root = fragment.root();
+    fn compare(&mut self, fragment: Fragment<'_>, root: Root) {
         if self.recent.contains(&root) {
             return;
         }
+        // Only the sequencer knows the sets that are incomplete.
+        self.with_ledger.push(self.core.enter(vec![Arrival::OldFragment(fragment.to_buf())]));
         for set in neighbours(&self.core, fragment) {
             let Some(Ok(logged)) = self.core.archive.read_sets(vec![set]).next() else { continue };
             if *logged.root() == root {

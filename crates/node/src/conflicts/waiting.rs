@@ -25,6 +25,13 @@ impl<T> Waiting<T> {
         }
     }
 
+    /// The same, unless an item with that `id` waits in its lane already.
+    pub fn push_new<K: PartialEq>(&mut self, key: u64, item: T, id: impl Fn(&T) -> K) {
+        if self.lanes[key as usize % LANES].iter().all(|other| id(other) != id(&item)) {
+            self.push(key, item);
+        }
+    }
+
     pub fn pop(&mut self) -> Option<T> {
         let item = (0..LANES).find_map(|_| {
             self.turn = (self.turn + 1) % LANES;
@@ -47,5 +54,13 @@ mod tests {
         (0..1_000).for_each(|_| waiting.push(7, "flood"));
         let items = Vec::from_iter(std::iter::from_fn(|| waiting.pop()));
         assert_eq!((items.len(), items[1]), (100, "other"));
+    }
+
+    #[test]
+    fn repeats_of_one_item_leave_room_in_its_own_lane() {
+        let mut waiting = Waiting::new(100);
+        (0..1_000).for_each(|_| waiting.push_new(7, "flood", |it| *it));
+        waiting.push_new(7, "other", |it| *it);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| waiting.pop())), ["flood", "other"]);
     }
 }

@@ -19,6 +19,7 @@ Signatures are checked in batches, and roots are looked up in the archive's inde
 A model testing that fix hid 9 of 20 by repeating one honest fragment of a set that was never finished. Such a fragment now waits only once, and what the ledger has no room for stays in its lane.
 
 **Cost.** Up to a third of a core while old packets flood the node, and 1.6 MB for those that wait. Before, each worker had checks of its own, at 2% of a thread.
+A model testing the fix found that this cost a member with one core 7 blocks of 20. So while packets wait for 20 ms, or the workers are under pressure, the checks take 2% and a batch gives them four packets. Three runs side by side then lost 0, 0 and 3 blocks, against 15, 7 and 5 without that, and 3, 0 and 2 before the fix.
 
 **Result.** All 20 equivocations were reported beside 2,000 and 20,000 forgeries a second. Faster forgers are [bug 13801](13801-fast-forger-hides-old-conflicts.md).
 

@@ -198,13 +198,17 @@ impl Worker {
             self.counters.note_missed(slot, slot);
             return Err(Outcome::TurnedAway);
         }
-        keep_refused(&mut self.refused, fragment, self.chain_version);
+        keep_refused((&mut self.refused, self.most_refused), fragment, self.chain_version);
         Err(if slot > self.window.last { Outcome::TooNew } else { Outcome::TooOld })
     }
 }
 
 /// Of a set's packets in a row, the highest data fragment and any parity fragment show all that it claims.
-pub(super) fn keep_refused(refused: &mut Vec<Vec<u8>>, fragment: Fragment<'_>, chain_version: u16) {
+pub(super) fn keep_refused(
+    (refused, most): (&mut Vec<Vec<u8>>, usize),
+    fragment: Fragment<'_>,
+    chain_version: u16,
+) {
     let last_two = refused.iter_mut().rev().take(2);
     for kept in last_two.filter(|it| it.starts_with(fragment.signature())) {
         let alike = Fragment::parse(kept, chain_version).ok();
@@ -215,7 +219,7 @@ pub(super) fn keep_refused(refused: &mut Vec<Vec<u8>>, fragment: Fragment<'_>, c
             return;
         }
     }
-    if refused.len() < BATCH {
+    if refused.len() < most.min(BATCH) {
         refused.push(fragment.bytes().to_vec());
     }
 }

@@ -139,7 +139,8 @@ impl Worker {
                 let outcome = match shard.standing(fragment, gate, is_duty) {
                     Standing::Settled(Outcome::SlotClosed) => {
                         batch.take(bundle, |it| {
-                            keep_refused(&mut self.refused, it.fragment, self.chain_version);
+                            let kept = (&mut self.refused, self.most_refused);
+                            keep_refused(kept, it.fragment, self.chain_version);
                             false
                         });
                         Outcome::SlotClosed

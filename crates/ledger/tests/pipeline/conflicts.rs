@@ -290,6 +290,15 @@ fn a_batch_keeps_the_packets_that_show_most_of_an_old_set() {
     assert!(rig.pipeline.worker.refused.iter().eq(telling));
 }
 
+#[test]
+fn a_worker_that_is_told_to_keep_few_old_packets_copies_no_more() {
+    let window = Window { first: 50, ..Window::EVERYTHING };
+    let mut rig = Rig::with(Setup { window, ..Setup::default() });
+    rig.pipeline.worker.most_refused = 4;
+    rig.send(&everything(&block(9, &[SMALL; 10])));
+    assert_eq!(rig.pipeline.worker.refused.len(), 4);
+}
+
 /// Bug 11037.
 #[test]
 fn a_closed_slots_packet_is_kept_for_a_check_against_the_log() {

@@ -1,5 +1,5 @@
 //! What the checks against the log have in common. Strangers and lying leaders decide how many there
-//! are, so they take a fixed share of one thread of the pool.
+//! are, so they take a bounded share of one thread of the pool.
 
 use std::time::{Duration, Instant};
 
@@ -9,9 +9,13 @@ use keelway_types::{CheckedProof, Claim, ConflictKind};
 
 use crate::core::Core;
 
+pub const USUAL_REST_PER_WORK: u32 = 50;
+
 pub trait Checker: Send + 'static {
     /// After a check, the next waits this many times as long.
-    const REST_PER_WORK: u32 = 50;
+    fn rest_per_work(&self) -> u32 {
+        USUAL_REST_PER_WORK
+    }
 
     /// Makes one check. Returns the least pause before the next, or `None` if none waits.
     fn check_next(&mut self) -> Option<Duration>;
@@ -28,7 +32,8 @@ impl<C: Checker> Paced<C> {
             if began < *rests_until {
                 return Some(*rests_until - began);
             }
-            let rest = checker.check_next()?.max(rest_for(began.elapsed(), C::REST_PER_WORK));
+            let rest =
+                checker.check_next()?.max(rest_for(began.elapsed(), checker.rest_per_work()));
             *rests_until = Instant::now() + rest;
             Some(rest)
         }))

@@ -14,18 +14,21 @@ use std::time::Duration;
 use keelway_fragment::{
     Authentic, Fragment, FragmentBuf, Root, Verifier, authenticate, climb, hash_leaves, peek_key,
 };
+use keelway_intake::Worker;
 use keelway_sequencer::Arrival;
 use keelway_stream::archive::ArchivedSet;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::conflicts::log_checks::{Checker, Paced, new_proof};
+use crate::conflicts::log_checks::{Checker, Paced, USUAL_REST_PER_WORK, new_proof};
 use crate::conflicts::waiting::Waiting;
 use crate::core::Core;
 
 /// Full load's forgeries of 20 ms.
 const MOST_UNCHECKED: usize = 1024;
 const CHECKED_AT_ONCE: usize = 64;
+/// From each batch, while the workers are behind.
+const MOST_KEPT_WHILE_BEHIND: usize = 4;
 const MOST_SUSPECTS: usize = 256;
 const MOST_REPEATS: usize = 64;
 /// So that a stalled log keeps few.
@@ -36,6 +39,7 @@ const LANES_PER_LEADER: u64 = 7;
 
 /// The checks of all workers' refused packets.
 pub struct OldPackets {
+    core: Arc<Core>,
     /// By slot.
     unchecked: Arc<Mutex<Waiting<Vec<u8>>>>,
     task: Paced<SignatureChecker>,
@@ -78,20 +82,22 @@ impl OldPackets {
         };
         let unchecked = Arc::new(Mutex::new(Waiting::new(MOST_UNCHECKED)));
         let checker = SignatureChecker {
-            core,
+            core: core.clone(),
             unchecked: unchecked.clone(),
             verifier,
             to_compare,
             comparer: Paced::new(comparer),
         };
-        Self { unchecked, task: Paced::new(checker) }
+        Self { core, unchecked, task: Paced::new(checker) }
     }
 
-    /// Takes all of `packets`. Never waits for a check.
-    pub fn offer(&self, packets: &mut Vec<Vec<u8>>) {
-        if !packets.is_empty() {
+    /// Takes the packets that a worker has refused. Never waits for a check.
+    pub fn take_from(&self, worker: &mut Worker) {
+        if !worker.refused.is_empty() {
+            worker.most_refused =
+                if is_behind(&self.core) { MOST_KEPT_WHILE_BEHIND } else { usize::MAX };
             let mut unchecked = self.unchecked.lock();
-            for packet in packets.drain(..) {
+            for packet in worker.refused.drain(..) {
                 unchecked.push(peek_key(&packet).map_or(0, |key| key.slot), packet);
             }
             drop(unchecked);
@@ -100,9 +106,16 @@ impl OldPackets {
     }
 }
 
+/// Whether time for old packets would come out of that for live ones.
+fn is_behind(core: &Core) -> bool {
+    core.shared.is_under_pressure() || core.socket_wait.get(core.clock.monotonic()).is_some()
+}
+
 impl Checker for SignatureChecker {
     /// A third of a thread checks about as many forgeries as full load has.
-    const REST_PER_WORK: u32 = 2;
+    fn rest_per_work(&self) -> u32 {
+        if is_behind(&self.core) { USUAL_REST_PER_WORK } else { 2 }
+    }
 
     fn check_next(&mut self) -> Option<Duration> {
         let mut unchecked = self.unchecked.lock();

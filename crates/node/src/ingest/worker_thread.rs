@@ -315,7 +315,7 @@ impl WorkerThread {
 
     /// Wakes the threads that have work now. Returns whether the owner has work that is due.
     fn publish(&mut self) -> bool {
-        self.old_packets.offer(&mut self.worker.refused);
+        self.old_packets.take_from(&mut self.worker);
         self.core.rivals.offer(&mut self.worker.rivals, self.core.reader.rules());
         let (core, now) = (&self.core, self.now());
         let is_relay_filling = self.relay.is_filling();

@@ -8,3 +8,31 @@ Does a cluster with a machine for each member get every block back, and how soon
 One machine can't say: a kill there keeps the page cache, and all members share one disk and one kernel's queues.
 
 Nine machines in three sites are the fewest that show it. The lost site is then a third of the members, and each of its members has partners near and far, of which the near ones are starting too.
+
+## The rig
+
+Nine machines with four cores each, three to a site. Round trips are 92, 147 and 225 ms, each hop between sites loses 2%, and the MTU is 1,500. The machines differ in speed by up to a factor of two.
+
+```sh
+keelway testnet plan --hosts HOST... --nodes 9 --stakes equal --upload 200Mbit --seconds 150 --settle 60 --noise 0.001 --lies \
+    --slot-ms 50 --proposers 16 --shapes small --block-bytes 150kB
+```
+
+Each member relays about 52 Mbit/s. From about second 30, every link is held to 20 Mbit/s for 30 s, and the members are not told. A second after that ends, one site loses power for 30 s. So its members come back to thousands of slots that they hold in part, and that are just leaving the window.
+
+**The limit.** A restarted member lacks about 100 MB, which is 4 s of its link.
+
+## The first two runs
+
+Both had the packed polls and the transfers' share. Times count from the restart.
+
+| Run | The six that kept power | Ready, each of the three | Every block, each of the three |
+| --- | --- | --- | --- |
+| 1 | every block, about 12 s after the links were free | 14 s, 24 s, and one not noted | 28 s, 99 s, and **never**: 1,751 were lacking after 120 s |
+| 2 | not judged | within 20 s for two, and **68 s** | ended early, for a profile |
+
+No run had a wrong byte, a silent hole or a false gap. The senders of run 1 fell behind while the links were full, so its report says `VOID`.
+
+**Why the last were last.** They computed. The slow member took 20 to 140 late blocks a second on up to 2.4 cores, with an idle link. Two thirds of its samples were in the search of the log's catalog, which decoded whole segments again for each block. That is [bug 13940](bugs/13940-each-late-block-searches-the-log.md).
+
+**Wrong guess.** A rig with twelve members on one machine had just shown a site catching up in 14 to 19 s. It had a power cut but no overload before it, so its members had few old slots in part.

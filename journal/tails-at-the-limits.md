@@ -30,4 +30,4 @@ The limit is the floor's p99, which was 490 to 950 µs, plus the bytes that one 
 - In a flood, unread, while the workers take turns at locks.
 - Beside hostile seats, for the ledger.
 
-**The disturbed runs say more.** While the host took the CPU, both builds gave **no block at all** in the peak flood (0 of 25) and beside early copies (0 of 20), and packets lay unread for 4 to 5 s. Each worker had a third of a core, which is about what the quiet runs used in all. So a node that falls behind gets slower, and loses a part of every block.
+**The disturbed runs say more.** While the host took the CPU, both builds gave **no block at all** in the peak flood (0 of 25) and beside early copies (0 of 20), and packets lay unread for 4 to 5 s. The node got 2.1 to 2.6 cores, where the quiet runs took 2.6 to 3.9. So a node that falls behind gets slower, and loses a part of every block.

@@ -28,7 +28,7 @@ Both had the packed polls and the transfers' share. Times count from the restart
 
 | Run | The six that kept power | Ready, each of the three | Every block, each of the three |
 | --- | --- | --- | --- |
-| 1 | every block, about 12 s after the links were free | 14 s, 24 s, and one not noted | 28 s, 99 s, and **never**: 1,751 were lacking after 120 s |
+| 1 | every block, about 12 s after the links were free | 9 s, 14 s and 24 s | 28 s, 99 s, and **never**: 1,751 were lacking after 120 s |
 | 2 | not judged | within 20 s for two, and **68 s** | ended early, for a profile |
 
 No run had a wrong byte, a silent hole or a false gap. The senders of run 1 fell behind while the links were full, so its report says `VOID`.

@@ -12,6 +12,7 @@ Within a subject, the decisions that still stand come first. The last column nam
 | Entry | Decision or finding |
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | Each stage's share of one node's latency, beside a measured floor. |
+| [tails-at-the-limits](tails-at-the-limits.md) | The same under the worst loads: late sets, floods and hostile seats. |
 | [where-the-time-goes-2500](where-the-time-goes-2500.md) | The same from a leader to 2,500 members. The rig's tunnels and CPUs gave way first. |
 | [layout](layout.md) | Crates, folders and names that a newcomer can read. Its table gives today's names for the words of older entries, such as *sieve* and *witness*. |
 
@@ -20,9 +21,11 @@ Within a subject, the decisions that still stand come first. The last column nam
 | Entry | Decision or finding | Replaced |
 | --- | --- | --- |
 | [ring](ring.md) | An eBPF socket filter drops needless packets and puts the rest in a shared ring. A full ring overflows into the sockets. | |
-| [sieve](sieve.md) | All workers share one queue of unverified packets, so forgeries never reach the owner. | |
+| [pressure](pressure.md) | A full unverified queue is checked, unless packets wait unread and the node will not catch up. | |
+| [skipping-slots](skipping-slots.md) | A node without peers that is past its CPU skips whole slots, by name. | |
+| [sieve](sieve.md) | All workers share one queue of unverified packets, so forgeries never reach the owner. | in part, by [pressure](pressure.md) |
 | [gathering-slow-sets](gathering-slow-sets.md) | A slow set's packets wait in that queue, and are checked together. | |
-| [past-the-cpu](past-the-cpu.md) | A node that falls behind has the kernel drop whole slots, so that the others complete. | |
+| [past-the-cpu](past-the-cpu.md) | A node that falls behind has the kernel drop whole slots, so that the others complete. | in part, by [skipping-slots](skipping-slots.md) |
 | [least-memory](least-memory.md) | Short memory is shared among the slots that use it, cheap ones first, and a standalone node gets a second worker. | |
 | [shards](shards.md) | Sets live in shards with a lock each. The owner keeps what is node-wide. | |
 | [a-taken-core](a-taken-core.md) | A pinned helper may move to any core for the length of a step. | |
@@ -32,7 +35,7 @@ Within a subject, the decisions that still stand come first. The last column nam
 | [packet-prototype](packet-prototype.md) | The throwaway trials before that design. | |
 | [peak-load](peak-load.md) | A million packets a second, by removing work in order of its size. | in part, by [shards](shards.md), [ring](ring.md) |
 | [packet-path](packet-path.md) | One reader, pinned helpers and one lock. The reader and helpers remain, with other rules. | in part, by [shards](shards.md), [ring](ring.md), [sieve](sieve.md) |
-| [saved-checks](saved-checks.md) | Time at the socket earns signature checks, which tells a pause from a flood. | in part, by [sieve](sieve.md) |
+| [saved-checks](saved-checks.md) | Time at the socket earns signature checks, which tells a pause from a flood. | **by** [sieve](sieve.md), [pressure](pressure.md) |
 | [work-at-the-kth-packet](work-at-the-kth-packet.md) | The reader forecasts when a set completes, and works then. | **by** [sieve](sieve.md), [ring](ring.md) |
 | [unverified-queue](unverified-queue.md) | The groups with the most positions are checked first. This is 0.3.0's queue, not today's. | **by** [saved-checks](saved-checks.md), [sieve](sieve.md) |
 | [one-owner](one-owner.md) | All sets sit behind one lock, and workers wake with the load. | **by** [packet-path](packet-path.md), [shards](shards.md) |
@@ -59,6 +62,7 @@ Within a subject, the decisions that still stand come first. The last column nam
 | --- | --- | --- |
 | [one-account](one-account.md) | One price for each slot, from the sets that it opens, drops and holds, replaces four rules of admission. | |
 | [one-pool](one-pool.md) | All sets share one pool of memory, and the least served slot gets an eighth of the turns. | |
+| [hostile-seats](hostile-seats.md) | A burst of tiny sets is spread over commits. The owner's lock was not the cause of the tail. | |
 | [small-incomplete-sets](small-incomplete-sets.md) | Small incomplete sets take less memory, and packets that were put aside drain. | |
 | [rows](rows.md) | A finished or dropped set leaves one small row, so no slot is parked in the log. | |
 | [one-leaky-bucket](one-leaky-bucket.md) | One type serves every pace in the node. | |
@@ -111,6 +115,7 @@ Within a subject, the decisions that still stand come first. The last column nam
 | Entry | Decision or finding | Replaced |
 | --- | --- | --- |
 | [follower-list](follower-list.md) | A follower's list costs no block. | |
+| [parents-across-a-halt](parents-across-a-halt.md) | A link with the greatest offset finds its parent by id. | |
 | [grpc-or-plain-frames](grpc-or-plain-frames.md) | gRPC carries the bytes too, since plain frames saved under 0.02 cores. | |
 | [old-or-new-first](old-or-new-first.md) | A follower that is slower than the chain gets old ranges first, and a faster one new ranges. | |
 | [early-ranges](early-ranges.md) | A follower can take ranges before their sync. | |
@@ -158,6 +163,7 @@ Within a subject, the decisions that still stand come first. The last column nam
 | [heeding-echoes](heeding-echoes.md) | A leader replaces the relays whose echoes are missing, and serves the next leader first. |
 | [lanes](lanes.md) | Keyed permits, lanes by zone, and members that report what they received. |
 | [all-parity](all-parity.md) | A leader sends all of a set's parity at once. Holding some back saved a quarter of the bytes, but lost blocks. | |
+| [near-relays-stay-the-default](near-relays-stay-the-default.md) | Near relays against the plain tree, under loss and lies. |
 | [relaying-for-seats](relaying-for-seats.md) | A relay groups many slots' fragments by receiver, and keeps an account for each leader. |
 | [relay-sockets](relay-sockets.md) | The relay remembers nothing about a destination's errors, and replaces a socket that is stuck. |
 | [lost-on-the-first-hop](lost-on-the-first-hop.md) | Sets that are lost at the leader's own link are sent again quickly, since pacing can't cure that. |
@@ -170,6 +176,7 @@ Within a subject, the decisions that still stand come first. The last column nam
 | Entry | Decision or finding | Replaced |
 | --- | --- | --- |
 | [evidence](evidence.md) | One verdict, made from peers' lists, decides "ready" and a leader's parent. | |
+| [listing-a-backlog-once](listing-a-backlog-once.md) | Long polls are packed, a backlog is listed once, and transfers keep a share of a peer's rate. | |
 | [peer-transport](peer-transport.md) | Peers talk TLS over TCP, with raw public keys. | |
 | [fast-repair](fast-repair.md) | A lost set is asked of a near peer at once, and hostile slots can't fill a poll's answer. | |
 | [looking-for-ever](looking-for-ever.md) | While a past slot is lacking, the node visits its peers in turn, without end. | |
@@ -320,6 +327,7 @@ Each entry measures the code of its day. [Performance](../docs/performance.md) h
 | [fleet-of-0.7.0](fleet-of-0.7.0.md) | 2,500 members and 5,000 observers on 110 machines, and an upgrade from 0.6.0. | |
 | [records-and-observers-at-scale](records-and-observers-at-scale.md) | 2,500 members and 5,000 observers, and an upgrade while they ran. | |
 | [a-machine-for-each-member](a-machine-for-each-member.md) | 102 machines with 16 proposers. The model holds in the calm, and five things gave way when a site lost power. | |
+| [after-overload-and-power-loss](after-overload-and-power-loss.md) | Nine machines get every block back after full links and a power loss, but slowly beside hostile seats. | |
 
 ## The code's layout
 

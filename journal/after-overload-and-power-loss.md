@@ -36,3 +36,23 @@ No run had a wrong byte, a silent hole or a false gap. The senders of run 1 fell
 **Why the last were last.** They computed. The slow member took 20 to 140 late blocks a second on up to 2.4 cores, with an idle link. Two thirds of its samples were in the search of the log's catalog, which decoded whole segments again for each block. That is [bug 13940](bugs/13940-each-late-block-searches-the-log.md).
 
 **Wrong guess.** A rig with twelve members on one machine had just shown a site catching up in 14 to 19 s. It had a power cut but no overload before it, so its members had few old slots in part.
+
+## After that fix
+
+Each is one run, on new machines.
+
+| Run | Ready, each of the three | Every block, each of the three | Verdict |
+| --- | --- | --- | --- |
+| 3, as run 1 | 10 s, 11 s and 18 s | 24 s, 28 s and 58 s | all 398,853 deliveries came, 50,813 of them as `late` |
+| 4, with four hostile seats | 32 s, 37 s and 69 s | 64 s, 68 s and **never**: 3,553 were lacking after 115 s | no wrong byte |
+
+In run 4 the slowest member also took 20 s to open its log. Two fifths of its samples, which is all of the ledger's thread, were in `limit_open_slots`: it holds thousands of slots in part, and each new one walked them all.
+The report counts 155 of that member's lacking blocks as silent holes. It was still fetching when the run ended.
+
+**A lead, not traced.** One hostile seat signs two versions in each round, and the testnet sends each to two members, once. Nobody reported 617 of those 3,000 lies, all from the overload or the outage. In none of them did both versions come in time, so the full links had probably dropped one.
+But 21 lies were reported by some members and not by others. In 19 those others had lost power. One lie was known to a single member, and one to all but one. Those proofs may have been made after their slots had left the window, where no poll names them.
+
+## The answer
+
+With honest proposers, yes: every block is back 24 to 58 s after the restart, against a limit of 4. Members that kept their power had every block about 12 s after the links were free. Beside four hostile seats it takes over a minute, and one member of three had not finished.
+The four runs took 11 core-hours.

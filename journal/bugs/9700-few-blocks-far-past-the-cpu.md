@@ -20,3 +20,4 @@ Without the filter it has only the sockets' 44,000. A node that a flood puts pas
 **A fix to try.** A ring of 131,072 cells where the limit has room, which takes 88 MiB more.
 
 **Tests.** `half_the_cpu_spoils_blocks.py share=0.2` shows what is left. The fixed part has that script with its usual share, `overload_spoils_every_block.py fifths=12 blocks=28`, and `a_node_keeps_four_fifths_of_the_blocks_that_its_cpu_allows_and_all_with_a_fifth_to_spare`.
+The last accepts 0.75 f below f = 0.4, where the model misses 0.8 f. With the larger ring, `overload_spoils_every_block.py` no longer overloads a node on a fast core, so there it guards only the ring's size.

@@ -15,6 +15,10 @@ use crate::{Port, Queue};
 /// of the others, so it waits until they would be lost anyway. The second is for a rate that would fill the rest in one short stall.
 const ABOUT_TO_OVERFLOW: [f32; 2] = [0.875, 0.25];
 const SHORT_STALL: Duration = Duration::from_millis(30);
+/// The wait must also have grown by this much. After a pause it only shrinks.
+const GROWTH: Duration = Duration::from_millis(3);
+/// Looks that are further apart have a pause between them.
+const PAUSE: Duration = Duration::from_millis(100);
 /// It stays narrow for at least this long, since a classic filter takes a system call for each socket.
 const NARROW_FOR: Duration = Duration::from_millis(100);
 /// The kernel gives a socket's room back a quarter at a time, so only this part is sure to hold packets.
@@ -31,6 +35,8 @@ pub struct Lone {
     /// See [`Port::note_tick`].
     pub(super) settled: SlotSet,
     narrow_since: Option<Duration>,
+    /// The shortest wait in the sockets' present backlog, and the time of the last look.
+    least_wait: Option<(Duration, Duration)>,
     /// The skipped slots and the settled ones that the kernel drops, and when that last changed.
     refused: [SlotSet; 2],
     changed_at: Duration,
@@ -51,6 +57,7 @@ impl Lone {
             tip,
             settled,
             narrow_since,
+            least_wait: None,
             refused,
             changed_at,
             counters,
@@ -75,9 +82,14 @@ impl Lone {
     /// For sockets that are this full, with the packets of the last `wait`.
     pub fn look(&mut self, port: &Port, (fullness, wait): (f32, Duration), now: Duration) {
         let is_fast = wait.as_secs_f32() * (1.0 - fullness) < SHORT_STALL.as_secs_f32() * fullness;
+        let earlier = self.least_wait.filter(|&(_, at)| now < at + PAUSE);
+        let least_wait = earlier.map_or(wait, |(least, _)| least.min(wait));
+        self.least_wait = (fullness > 0.0).then_some((least_wait, now));
+        let is_overflowing =
+            wait > least_wait + GROWTH && fullness > ABOUT_TO_OVERFLOW[usize::from(is_fast)];
         let was_narrow = self.narrow_since.is_some();
         self.narrow_since = match self.narrow_since {
-            None => (fullness > ABOUT_TO_OVERFLOW[usize::from(is_fast)]).then_some(now),
+            None => is_overflowing.then_some(now),
             since => since.filter(|&it| fullness > EMPTIED || now < it + NARROW_FOR),
         };
         if was_narrow != self.narrow_since.is_some() {

@@ -111,15 +111,37 @@ fn settled_slots_are_dropped_only_from_when_the_sockets_are_about_to_overflow_un
         rig.port.note_tick(&Window::around(10), &slots(&[(0, 6)]));
         // Each has the sockets' fullness, and their wait and the time in milliseconds.
         let slowly = [(0.1, 60, 0), (0.8, 500, 10), (0.9, 600, 20), (0.1, 60, 30), (0.5, 300, 200)];
-        let quickly = [(0.1, 60, 210), (0.2, 7, 220), (0.3, 10, 230)];
-        let got = [&slowly[..], &quickly].concat().into_iter().map(|(fullness, wait, now)| {
-            let (port, [wait, now]) = (&rig.port, [wait, now].map(Duration::from_millis));
-            port.load_shedder.change_lone(|it| it.look(port, (fullness, wait), now));
-            let drops = port.drops();
-            [6, 7].into_iter().for_each(|slot| rig.send(&of_slot(slot)));
-            rig.read_until(|port, got| got.len() as u64 + port.drops() == drops + 2).len()
-        });
-        assert_eq!(Vec::from_iter(got), [2, 2, 1, 1, 1, 2, 2, 1]);
+        let quickly = [(0.1, 3, 210), (0.2, 7, 220), (0.3, 10, 230)];
+        let after_a_pause = [(0.1, 5, 400), (0.9, 900, 1300), (0.8, 800, 1310), (0.95, 790, 1320)];
+        let got = [&slowly[..], &quickly, &after_a_pause].concat().into_iter().map(
+            |(fullness, wait, now)| {
+                let (port, [wait, now]) = (&rig.port, [wait, now].map(Duration::from_millis));
+                port.load_shedder.change_lone(|it| it.look(port, (fullness, wait), now));
+                let drops = port.drops();
+                [6, 7].into_iter().for_each(|slot| rig.send(&of_slot(slot)));
+                rig.read_until(|port, got| got.len() as u64 + port.drops() == drops + 2).len()
+            },
+        );
+        assert_eq!(Vec::from_iter(got), [2, 2, 1, 1, 1, 2, 2, 1, 2, 2, 2, 2]);
+    }
+}
+
+#[test]
+fn a_narrow_queue_opens_by_itself_though_no_packet_wakes_a_worker() {
+    for mut rig in Rig::both(1) {
+        let (port, ms) = (&rig.port, Duration::from_millis);
+        port.note_tick(&Window::around(10), &slots(&[(0, 6)]));
+        for (fullness, wait, now) in [(0.8, 500, 0), (0.9, 600, 10)] {
+            port.load_shedder.change_lone(|it| it.look(port, (fullness, ms(wait)), ms(now)));
+        }
+        rig.send(&of_slot(6));
+        rig.await_drops(1);
+        assert!(rig.port.load_shedder.longest_sleep().is_some());
+        assert_eq!(rig.read(Queue::Open), (Vec::new(), false));
+        rig.port.tend(ms(200), Counters::default);
+        assert_eq!(rig.port.load_shedder.longest_sleep(), None);
+        rig.send(&of_slot(6));
+        assert_eq!((rig.receive_slots(1), rig.port.drops()), (vec![6], 1));
     }
 }
 

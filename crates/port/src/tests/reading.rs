@@ -250,12 +250,19 @@ fn a_sleeping_reader_is_woken_by_each_packet_and_by_its_own_descriptor() {
     }
 }
 
+/// Sends one datagram again and again, until the ring has had so many `overflows`.
+fn overflow(rig: &Rig, number: u32, overflows: u64) {
+    let began = Instant::now();
+    while rig.port.filter_status().overflows < overflows {
+        assert!(began.elapsed() < PATIENCE, "the ring did not overflow");
+        rig.send(&numbered(number));
+    }
+}
+
 #[test]
 fn a_flood_that_is_aimed_at_one_socket_overflows_a_ring_into_all() {
     let Some(rig) = Rig::on("127.0.0.1:0", lone(LEAST_STEERED_GROUPS), true) else { return };
-    while rig.port.filter_status().overflows < 1000 {
-        rig.send(&numbered(0));
-    }
+    overflow(&rig, 0, 1000);
     let is_used = |socket| sys::queue_state(socket).unwrap().queued_bytes > 0;
     assert!(rig.port.sockets.iter().all(is_used));
 }
@@ -264,13 +271,8 @@ fn a_flood_that_is_aimed_at_one_socket_overflows_a_ring_into_all() {
 fn a_preferred_ring_that_never_empties_leaves_the_sockets_a_part_of_each_read() {
     let Some(mut rig) = Rig::on("127.0.0.1:0", lone(1), true) else { return };
     rig.reader.prefers_ring = true;
-    let fill = |rig: &Rig, fill: u32, overflows: u64| {
-        while rig.port.filter_status().overflows < overflows {
-            rig.send(&numbered(fill));
-        }
-    };
-    fill(&rig, 0, 1);
-    fill(&rig, 1, 51);
+    overflow(&rig, 0, 1);
+    overflow(&rig, 1, 51);
     // Enough for the ring to turn over twice, while it stays half full.
     let mut from_sockets = 0;
     for _ in 0..4 * rig.port.most_held() / 256 {

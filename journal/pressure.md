@@ -19,7 +19,7 @@ The wait alone can't tell a flood from a pause, whose backlog must be checked wh
 | The wait's growth from one read to the next | A backlog is not read in order, and cores that others keep busy look the same (bug 9940) |
 | Copy the overflow into free memory | It costs a copy and page faults just when a flood begins, and fails at small limits |
 
-So pressure begins when packets wait and came faster than full load's rate, or when the wait has stopped shrinking. The first takes 10,000 packets to see, and the second 200 ms.
+So pressure begins when packets wait and came faster than full load's rate, or when the wait has stopped shrinking. The first takes 10,000 packets to see, and the second 200 ms. That was too slow for one busy core, so a wait that checks have built up to 12 ms counts too ([13702](bugs/13702-checks-outrun-a-small-node.md)).
 
 Two things made the rest simple. Hashing after a failed check is now only advice: the packets stay parked, and nothing is copied. And one packet leaves for a group's trial, which ended the grants and their refunds.
 
@@ -34,9 +34,12 @@ Each cell is p99 in ms, of two runs on a quiet host. Every block came.
 | 1. Pressure ends whenever a batch has not waited | 12, 9.2 | 8.7, 7.2 | 102, 29 | 38, 1,999 | 36, 7.9 | 6.6 to 7.2 |
 | 2. Lone packets wait a few ms in a flood | 14, 24 | 13, 5.6 | 24, 10 | 1,999, 10 | 1,999, 9.0 | 6.7 to 7.4 |
 
+The present rule has no row, since its only run on eight cores had a host that took much of the CPU. Both builds then lost most blocks of the + cases. **So a p99 under 10 ms is not shown.**
+On four cores of a busy machine, at half of these loads and with spare time off, one run each of false trees +, false versions + and early copies + gave 7.3, 6.9 and 6.4 ms, against 15, 20 and 9.5 before.
+
 - **Step 1 held the wait at its threshold.** All seven workers checked until packets were 2 ms late, so p50 went from 1.8 to 3.6 ms, to check half of a flood. Now pressure lasts while the flood does, and only spare cores check.
-- **The 1,999 was a new bug.** A worker that lost its core during a trial left the rest of that set in the queue, which let go of it. The set then lay aside behind forgeries until the flood ended. Such packets are now parked again (`a_set_outlasts_a_flood_while_the_worker_that_checks_it_has_no_core`).
-- **Wrong guess:** that one check for 16 packets is cheap enough under pressure. On two cores, false trees + at half the rate left 2 blocks of 15, against 14 before. One for 128 is enough once each rank keeps a reserve.
+- **The 1,999 was a new bug.** By reading, a worker that lost its core during a trial left the rest of that set in the queue, which let go of it. The set then lay aside behind forgeries until the flood ended. Such packets are now parked again (`a_set_outlasts_a_flood_while_the_worker_that_checks_it_has_no_core`).
+- **Wrong guess:** that one check for 16 packets is cheap enough under pressure. On two cores, false trees + at half the rate left 2 blocks of 15, against 14 before (one run each, and the ring had grown meanwhile). One for 128 is enough once each rank keeps a reserve.
 - Seeing a flood took 16,384 packets at first. The search showed the 8,000 checks before that as a backlog of over 10 ms.
 
 On four cores with 0.45 of peak load and half of the flood, the slowest 1% of sets spent this long in each phase, in µs (`bench/stages.py`, one run each on a disturbed machine, before the last two changes):
@@ -51,11 +54,11 @@ On four cores with 0.45 of peak load and half of the flood, the slowest 1% of se
 ## The search
 
 `crates/ledger/tests/pipeline/forger_search.rs` feeds the real workers on a model of their time, and varies the attack that has done most harm. It draws groups, copies, false trees and second signatures, against small, bare and slow sets and a lone rival.
-On the old queue 19 of its 24 attacks within full load's rate had packets turned away, 15 lost sets, and 11 hid the conflict. The new queue passed those and 180 others. It has one thread, so it can't find a bug like the 1,999.
+On the old queue 19 of its 24 attacks within full load's rate had packets turned away, 15 lost sets, and 11 hid the conflict. The new queue passes those. It has one thread, so it can't find a bug like the 1,999.
 
 ## What is left
 
 - **Past the CPU, a set with fewer positions than the forged groups needs spare time.** Nothing but a check tells them apart. 1.4 million lone forgeries a second take 6.3 cores.
-- A burst of over 10,000 forgeries that outruns the cores is pressure, even if the forger's mean rate is low.
+- A burst of over 10,000 forgeries that outruns the cores is pressure, even if the forger's mean rate is low ([13701](bugs/13701-pulses-cost-small-sets.md)).
 - A forger who outruns the node and outnumbers a slot's lone packets still keeps them from being put aside. He can no longer do so for good with 256 packets (bug 12305).
 - Forgeries take all cores but two. A machine that is shared with a validator should give the node cores of its own.

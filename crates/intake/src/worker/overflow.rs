@@ -14,6 +14,8 @@ use crate::Outcome;
 /// One in so many of the packets that could be put aside is checked, to see whether they are worth it.
 const SAMPLE_ONE_IN: usize = 32;
 const LEAST_SAMPLE: usize = 4;
+/// A flood over the whole window brings the sending slots under this part of its packets. One check must do for so few.
+const STRAYS_ONE_IN: usize = 8;
 
 impl Worker {
     /// Checks the unverified queue's oldest packets, or lets them go, until it has room.
@@ -22,12 +24,13 @@ impl Worker {
             let (mut unverified_queue, mut turn) =
                 (self.shared.unverified_queue(), Turn::default());
             if unverified_queue.pressure.is_on() {
-                let runs = unverified_queue.let_go();
+                let runs = unverified_queue.let_go(now);
                 drop(unverified_queue);
                 return self.let_go(&runs, now);
             } else if !unverified_queue.is_full() {
                 return;
             }
+            unverified_queue.pressure.note_checks();
             // There may be no spare time for long, and likelier packets must not wait behind these.
             unverified_queue.take_likeliest(CHECKS_AT_ONCE, &mut turn);
             unverified_queue.take_oldest(turn.len() + CHECKS_AT_ONCE, &mut turn);
@@ -61,7 +64,8 @@ impl Worker {
                 let signer = (it.slot, *admitted.schedule.leader(it.slot)?);
                 Some((signer, admitted.run.packet(it.at.into())))
             }));
-        let mut turn = (0..(rest.len() / LEAST_SAMPLE).clamp(1, SAMPLE_ONE_IN)).cycle();
+        let least = if rest.len() * STRAYS_ONE_IN < turned_away { 1 } else { LEAST_SAMPLE };
+        let mut turn = (0..(rest.len() / least).clamp(1, SAMPLE_ONE_IN)).cycle();
         let sample = Vec::from_iter(rest.extract_if(.., |_| turn.next() == Some(0)));
         turned_away -= sample.len();
         if self.brings_anything(&sample, now) {

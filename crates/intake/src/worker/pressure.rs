@@ -5,11 +5,11 @@
 //! whole. So *pressure* begins only once the node is behind and will not catch up:
 //!
 //! - unverified packets come faster than all of full load's packets, or
-//! - the backlog has stopped shrinking, or
+//! - the backlog has built up while the workers made checks, or has stopped shrinking, or
 //! - the port is about to overflow.
 //!
-//! It ends as soon as a batch has not waited, and that rate is over. In such a flood the spare cores go on checking,
-//! and to check more would only keep every packet waiting.
+//! It ends once a batch has not waited, that rate is over, and spare time keeps the unverified queue from overflowing.
+//! Until then the spare cores go on checking, and to check more would only bring the backlog back.
 
 use std::time::Duration;
 
@@ -29,6 +29,14 @@ const SLOW_LAP: Duration = Duration::from_millis(100);
 const PERIOD: Duration = Duration::from_millis(100);
 const STANDING_WAIT: Duration = Duration::from_millis(20);
 
+/// The wait at which a backlog that checks have built up is pressure. A ring holds little more, and sockets cost too much to catch up.
+const BUILT_UP: Duration = Duration::from_millis(12);
+/// A wait that rises by more from one batch to the next was caused by a pause.
+const LARGEST_STEP: Duration = Duration::from_millis(8);
+
+/// Spare time is enough once the unverified queue has not overflowed for this long.
+const OVERFLOW_LASTS: Duration = Duration::from_millis(50);
+
 /// What a worker knows of a batch from strangers. Times are since 1970.
 #[derive(Clone, Copy)]
 pub(super) struct Reading {
@@ -44,6 +52,12 @@ pub(super) struct Pressure {
     is_on: bool,
     rate: Rate,
     backlog: Option<Backlog>,
+    last_wait: Duration,
+    /// Since a batch last had not waited: whether checks have made room, and whether the node was paused.
+    has_checked: bool,
+    was_paused: bool,
+    /// Monotonic.
+    overflows_until: Duration,
 }
 
 /// How fast unverified packets come, by their own times.
@@ -78,12 +92,28 @@ impl Pressure {
     pub fn note_batch(&mut self, reading: Reading, unverified: usize, now: Duration) {
         self.rate.add(unverified, reading.newest);
         let wait = reading.read.saturating_sub(reading.oldest);
+        self.was_paused |= wait > std::mem::replace(&mut self.last_wait, wait) + LARGEST_STEP;
         if wait < BEHIND {
-            self.is_on = reading.is_port_full || (self.is_on && self.rate.is_flood());
-            self.backlog = None;
+            let goes_on = self.rate.is_flood() || now < self.overflows_until;
+            self.is_on = reading.is_port_full || (self.is_on && goes_on);
+            (self.backlog, self.has_checked, self.was_paused) = (None, false, false);
         } else {
-            self.is_on |= self.stands(wait, now) || self.rate.is_flood() || reading.is_port_full;
+            let has_built_up = self.has_checked && !self.was_paused && wait >= BUILT_UP;
+            self.is_on |= self.stands(wait, now)
+                || has_built_up
+                || self.rate.is_flood()
+                || reading.is_port_full;
         }
+    }
+
+    /// For packets that are checked because their room is needed.
+    pub fn note_checks(&mut self) {
+        self.has_checked = true;
+    }
+
+    /// For packets that were let go unchecked. `now` is monotonic.
+    pub fn note_overflow(&mut self, now: Duration) {
+        self.overflows_until = now + OVERFLOW_LASTS;
     }
 
     /// Takes back packets that one check has settled.
@@ -145,6 +175,7 @@ mod tests {
             let (came, read) = (time(per_s), time(per_s).max(pause + time(read_per_s)));
             let reading = Reading { oldest: came, newest: came, read, is_port_full: false };
             pressure.note_batch(reading, 256, read);
+            pressure.note_checks();
             pressure.is_on().then(|| (read - pause).as_millis())
         })
     }
@@ -164,8 +195,27 @@ mod tests {
         assert_eq!(onset(1_400_000, 1_000_000, 0), Some(9));
     }
 
+    /// Bug 13702.
     #[test]
-    fn any_rate_is_pressure_once_the_backlog_has_grown_for_two_periods() {
-        assert!(onset(100_000, 70_000, 0).is_some_and(|ms| (200..220).contains(&ms)));
+    fn pressure_outlasts_its_backlog_while_the_queue_overflows() {
+        let mut pressure = Pressure::default();
+        let is_on = [0, 40, 80, 130].map(|ms| {
+            let read = Duration::from_millis(ms);
+            let reading = Reading { oldest: read, newest: read, read, is_port_full: ms == 0 };
+            pressure.note_batch(reading, 100, read);
+            pressure.note_overflow(read);
+            pressure.is_on()
+        });
+        assert_eq!(is_on, [true, true, true, false]);
+    }
+
+    #[test]
+    fn any_rate_is_pressure_once_checks_have_built_up_a_backlog() {
+        assert!(onset(100_000, 70_000, 0).is_some_and(|ms| (40..45).contains(&ms)));
+    }
+
+    #[test]
+    fn a_pauses_backlog_is_pressure_once_it_has_grown_for_two_periods() {
+        assert!(onset(100_000, 70_000, 50).is_some_and(|ms| (200..220).contains(&ms)));
     }
 }

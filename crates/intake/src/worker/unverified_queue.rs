@@ -367,9 +367,13 @@ impl UnverifiedQueue {
     }
 
     /// Lets go of the packets that it has no room for.
-    pub fn let_go(&mut self) -> Vec<LetGo> {
+    pub fn let_go(&mut self, now: Duration) -> Vec<LetGo> {
         let next = || self.parking.is_full().then(|| self.parking.take_oldest_run()).flatten();
-        std::iter::from_fn(next).collect()
+        let runs = Vec::from_iter(std::iter::from_fn(next));
+        if !runs.is_empty() {
+            self.pressure.note_overflow(now);
+        }
+        runs
     }
 
     fn take_ranked(&mut self, most: usize, has_spare_time: bool, turn: &mut Turn) {

@@ -229,6 +229,20 @@ fn a_leader_that_opens_all_its_slots_at_once_expires_only_its_own() {
     assert!(chain.rig.pipeline.books.sequencer().snapshot().open.runs().flatten().count() <= 600);
 }
 
+/// Bug 13802.
+#[test]
+fn at_the_limit_of_open_slots_a_new_slot_does_not_cost_a_visit_to_them_all() {
+    let mut chain = Chain::new(MemoryLimits::default(), WindowSettings::default());
+    chain.begin_round(FIRST_ROUND + 200);
+    let slots = FIRST_ROUND * SEATS..(FIRST_ROUND + 150) * SEATS;
+    let first_sets = Vec::from_iter(slots.map(|slot| chain.sign(slot, 2).remove(0)));
+    chain.rig.send(&first_sets);
+    let sequencer = chain.rig.pipeline.books.sequencer();
+    let visits = sequencer.counters().open_slot_visits as usize;
+    assert!(visits < 80 * first_sets.len(), "{visits} visits");
+    assert!((588..=600).contains(&sequencer.snapshot().open.runs().flatten().count()));
+}
+
 /// Bug 12304.
 #[test]
 fn hostile_keys_that_each_open_one_slot_expire_no_honest_one_even_of_their_own_seat() {

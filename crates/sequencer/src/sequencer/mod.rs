@@ -114,6 +114,8 @@ pub struct SequencerCounters {
     pub conflicts: u64,
     /// Incomplete sets let go.
     pub drops: u64,
+    /// Open slots that were visited to hold them to their limit.
+    pub open_slot_visits: u64,
     /// About what the log has taken of slots behind the regular window.
     pub filled_bytes: u64,
     /// What a consumer must read for the sets that their own packets have paid for.
@@ -151,6 +153,8 @@ pub struct Sequencer {
     closing: BTreeMap<u64, close::Drops>,
     /// As counted at the last tick, or when the last slot opened.
     open_slots: usize,
+    /// So many more slots may open before they are counted again.
+    openings_until_count: usize,
     /// As of the last tick. `None` while it is unknown.
     window: Option<Window>,
     /// Records taken on since the start, which times the looks at memory.

@@ -25,6 +25,9 @@ const FREE_ONE_IN: usize = 8;
 /// so several seats may have no more open slots than one seat with the same load.
 const SPARE_OPEN_SLOTS: u64 = 128;
 
+/// With several seats, a count of the open slots lets one more open uncounted for each so many that it has visited.
+const VISITS_PER_OPENING: usize = 64;
+
 /// An honest block's last packet comes well within this time of its first, unless packets were lost.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
 
@@ -124,15 +127,14 @@ impl Sequencer {
     }
 
     /// With several seats, thousands of slots may wait in the backlog, and counting the open ones visits them
-    /// all. So between ticks, each new slot is taken to be open until that would be too many.
+    /// all. So between ticks, each new slot is taken to be open until that would be too many. A node that is at the limit
+    /// may pass it by a few, or each new slot would cost a count.
     pub(super) fn note_new_slots(&mut self, count: usize, turn: &mut Turn<'_>) {
-        let most_open = self.open_slots + count;
-        let has_room =
-            |window: Window| window.slot_length.seats() > 1 && most_open <= most_open_slots(window);
-        if self.window.is_some_and(has_room) {
-            self.open_slots = most_open;
-        } else {
-            self.limit_open_slots(turn);
+        match self.openings_until_count.checked_sub(count) {
+            Some(left) => {
+                (self.openings_until_count, self.open_slots) = (left, self.open_slots + count)
+            }
+            None => self.limit_open_slots(turn),
         }
     }
 
@@ -140,6 +142,7 @@ impl Sequencer {
     /// outside the regular window, those that nobody is delivering, and those that have waited longest.
     /// They go on collecting.
     pub(super) fn limit_open_slots(&mut self, turn: &mut Turn<'_>) {
+        self.openings_until_count = 0;
         // A replay has no limit, and any number of slots to count.
         let Some(window) = self.window.filter(|it| *it != Window::EVERYTHING) else { return };
         // A new slot past the last tick's window shows that the tip has moved, so the next tick judges it.
@@ -151,9 +154,15 @@ impl Sequencer {
                 && self.slots[slot].next_index == 0
                 && self.backlog.cost_of(*slot) > 0
         };
-        let mut open =
-            Vec::from_iter(self.open_slots().filter(|it| is_judged(it) && !only_waits(it)));
-        self.open_slots = open.len().min(most_open_slots(window));
+        let mut open = Vec::from_iter(self.open_slots());
+        let (visits, most) = (open.len(), most_open_slots(window));
+        open.retain(|it| is_judged(it) && !only_waits(it));
+        self.counters.open_slot_visits += visits as u64;
+        self.open_slots = open.len().min(most);
+        if window.slot_length.seats() > 1 {
+            self.openings_until_count =
+                (most - self.open_slots).max((visits / VISITS_PER_OPENING).min(most / 8));
+        }
         if open.len() > self.open_slots {
             open.sort_by_cached_key(|slot| {
                 let since = self.timers.get(slot).copied().unwrap_or(Duration::MAX);

@@ -33,7 +33,7 @@ Both had the packed polls and the transfers' share. Times count from the restart
 
 No run had a wrong byte, a silent hole or a false gap. The senders of run 1 fell behind while the links were full, so its report says `VOID`.
 
-**Why the last were last.** They computed. The slow member took 20 to 140 late blocks a second on up to 2.4 cores, with an idle link. Two thirds of its samples were in the search of the log's catalog, which decoded whole segments again for each block. That is [bug 13940](bugs/13940-each-late-block-searches-the-log.md).
+**Why the last were last.** They computed. The slow member took 20 to 140 late blocks a second on up to 2.4 cores, with an idle link. Two thirds of its samples were in the search of the log's catalog, which decoded whole segments again for each block. That is [bug 13940](bugs/13940-late-blocks-decode-whole-segments.md).
 
 **Wrong guess.** A rig with twelve members on one machine had just shown a site catching up in 14 to 19 s. It had a power cut but no overload before it, so its members had few old slots in part.
 

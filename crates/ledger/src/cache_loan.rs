@@ -1,4 +1,4 @@
-//! More memory for the log's cache, for the sets that wait for an earlier one.
+//! More memory for the log's cache, for the sets that wait for an earlier one, and for readers that are behind.
 //!
 //! A late set frees all the sets behind it at once. By then they may have left the cache of the newest
 //! blobs, and reading them back takes several times as long as sending them.
@@ -13,6 +13,8 @@ use crate::{Ledger, Logged};
 pub const CACHE_LOAN_BYTES: usize = 64 << 20;
 /// For each set that waits: twice the usual size, since those that were just freed need room too.
 const LOAN_PER_SET_BYTES: usize = 64 << 10;
+/// Readers that are up to this far apart share their reads from the disk.
+const LOAN_FOR_READS_BYTES: usize = 32 << 20;
 const COUNT_EVERY: Duration = Duration::from_millis(5);
 /// Consumers read the freed sets meanwhile. And freeing all of a loan's pages at once would hold up the ledger.
 const GIVEN_BACK_OVER: Duration = Duration::from_secs(1);
@@ -49,7 +51,9 @@ impl Ledger {
             let (peak_bytes, since) = loan.peak;
             let left = (since + GIVEN_BACK_OVER).saturating_sub(now);
             bytes = (peak_bytes as f32 * left.div_duration_f32(GIVEN_BACK_OVER)) as usize;
-            let needed = self.sequencer.undelivered_sets() * LOAN_PER_SET_BYTES;
+            let are_reads_repeated = self.journal.log.reader().are_reads_repeated();
+            let needed = self.sequencer.undelivered_sets() * LOAN_PER_SET_BYTES
+                + LOAN_FOR_READS_BYTES * usize::from(are_reads_repeated);
             if needed >= bytes {
                 bytes = needed.min(CACHE_LOAN_BYTES);
                 loan.peak = (bytes, now);

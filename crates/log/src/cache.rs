@@ -63,6 +63,11 @@ impl BlobCache {
         while self.awaited.pop_excess(self.lent_bytes, usize::MAX, now).is_some() {}
     }
 
+    /// The part of the loan that the awaited blobs leave.
+    pub fn unused_loan_bytes(&self) -> usize {
+        self.lent_bytes.saturating_sub(self.awaited.bytes)
+    }
+
     /// Says until when readers may have yet to come to a blob.
     pub fn want_until(&mut self, position: Position, until: Duration) {
         if let Some(at) = self.newest.index_of(position) {

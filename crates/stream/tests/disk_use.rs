@@ -168,6 +168,32 @@ fn consumers_of_an_interleaved_log_read_little_more_than_they_get() {
 }
 
 #[test]
+fn consumers_that_are_behind_together_share_their_reads_in_lent_memory_and_give_it_back() {
+    const LENT_BYTES: usize = 12 << 20;
+    let (log, meter) = interleaved_log();
+    log.reader().lend_to_cache(LENT_BYTES);
+    let open = |_| Subscription::open(log.reader(), &Start::Oldest).unwrap();
+    let (mut subscriptions, mut delivered) = (Vec::from_iter((0..20).map(open)), [0; 20]);
+    // Each starts three batches after the one before, so the last is 7 MB behind the first.
+    for round in 0..500 {
+        for (subscription, bytes) in
+            subscriptions.iter_mut().zip(&mut delivered).take(1 + round / 3)
+        {
+            *bytes += poll(subscription).unwrap_or(0);
+        }
+        assert!(meter.held_bytes.load(Relaxed) <= BUDGET_BYTES + LENT_BYTES);
+    }
+    assert!(subscriptions.iter_mut().all(|it| poll(it).is_none()));
+    assert_eq!(delivered, [delivered[0]; 20]);
+    let times_read = meter.read_bytes.load(Relaxed) as f64 / delivered[0] as f64;
+    assert!(times_read < 2.0, "the log was read {times_read:.1} times");
+
+    drop(subscriptions);
+    log.reader().lend_to_cache(0);
+    wait_until_held(&meter, 0..=0);
+}
+
+#[test]
 fn sets_for_a_peer_cost_little_more_than_their_bytes() {
     let (log, meter) = interleaved_log();
     let (archive, mut delivered) = (Archive::new(log.reader()), 0);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelway_ancestry::SlotSet;
 use keelway_ledger::{Checkpoint, LedgerError};
-use keelway_log::{LogError, LogReader, Position};
+use keelway_log::{LogError, LogReader, Position, ReadUnderWay};
 use keelway_proto::{Event, EventBatch, Kind, Refusal, Start};
 use keelway_sequencer::SequencerSnapshot;
 use keelway_types::{Record, Seats, SlotLength, Window};
@@ -359,6 +359,11 @@ impl Subscription {
             Ok(None) if self.recheck.next_slot(&self.cursor).is_none() => Polled::CaughtUp,
             Ok(None) | Err(_) => Polled::NeedsDisk,
         }
+    }
+
+    /// After [`Polled::NeedsDisk`]: see [`LogReader::read_under_way`].
+    pub fn read_under_way(&self) -> Option<ReadUnderWay> {
+        self.log.read_under_way()
     }
 
     fn cursor_text(&mut self) -> String {

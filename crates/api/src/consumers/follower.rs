@@ -169,6 +169,14 @@ fn ancestor(found: WaitingBlock, memory: Permit, piece_came: Arc<Notify>) -> Anc
     Ancestor { block, batch_ends, sets, pieces }
 }
 
+fn run_old_read(read: OldRead, queue: Queue) -> BoxFuture<'static, OldRead> {
+    let (under_way, run) = (read.read_under_way(), move || keelway_pool::run(queue, || read.run()));
+    match under_way {
+        Some(under_way) => under_way.then(move |()| run()).boxed(),
+        None => run().boxed(),
+    }
+}
+
 impl Follower {
     pub(crate) fn new(
         following: Following,
@@ -240,7 +248,7 @@ impl Follower {
                 Polled::NeedsDisk => match following.begin_old_read(now) {
                     Some(read) => {
                         let queue = self.consumer.caller.queue(Queue::Subscribers);
-                        self.old_read = Some(keelway_pool::run(queue, || read.run()).boxed());
+                        self.old_read = Some(run_old_read(read, queue));
                     }
                     None => self.start_thread(),
                 },

@@ -2,7 +2,7 @@
 //!
 //! A consumer pulls its next batch from the log when it has room for one, so a stalled consumer costs no
 //! time and holds no batch. Events come from the log's memory, on the task that asked. The log reads a
-//! backlog ahead, and a thread of the pool waits for what has not come yet.
+//! backlog ahead, and the task waits for that. A thread of the pool reads whatever else is needed.
 
 use std::sync::Arc;
 
@@ -83,7 +83,10 @@ impl Subscriber {
             let stopping = *self.serving.borrow() == Err(Refusal::Stopping);
             match subscription.poll_memory() {
                 Polled::Batch(batch) => return Ok((batch, subscription.progress())),
-                Polled::NeedsDisk => self.start_thread(),
+                Polled::NeedsDisk => match subscription.read_under_way() {
+                    Some(read) => read.await,
+                    None => self.start_thread(),
+                },
                 Polled::CaughtUp if stopping => return Err(Refusal::Stopping),
                 Polled::CaughtUp => {
                     self.has_caught_up = true;

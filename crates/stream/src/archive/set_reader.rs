@@ -2,7 +2,7 @@
 
 use keelway_fragment::WholeSet;
 use keelway_ledger::LedgerError;
-use keelway_log::{LogError, LogReader, Position};
+use keelway_log::{LogError, LogReader, Position, ReadUnderWay};
 use keelway_signature::Check;
 
 use super::{Archive, ArchivedSet};
@@ -22,6 +22,10 @@ impl SetReader {
     /// Adds to the sets that will be asked for, in that order. Asking for one starts the reads of those after it.
     pub fn will_read(&self, sets: &[ArchivedSet]) {
         self.log.will_read(sets.iter().map(|set| (set.position, set.most_image_bytes())));
+    }
+
+    pub fn read_under_way(&self) -> Option<ReadUnderWay> {
+        self.log.read_under_way()
     }
 
     /// `None` if the set is torn, or its leader did not sign it. Unless the caller `can_wait` for the

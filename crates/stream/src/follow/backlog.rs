@@ -46,6 +46,12 @@ enum ReadJob {
 }
 
 impl OldRead {
+    /// What to await before it is run: see [`keelway_log::LogReader::read_under_way`].
+    pub fn read_under_way(&self) -> Option<keelway_log::ReadUnderWay> {
+        let ReadJob::Sets(version) = &self.0 else { return None };
+        version.reader.as_ref()?.read_under_way()
+    }
+
     /// Waits for the disk. Hand the result to [`Following::end_old_read`](super::Following::end_old_read).
     pub fn run(self) -> Self {
         Self(match self.0 {

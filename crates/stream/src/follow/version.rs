@@ -38,6 +38,8 @@ pub(super) struct Version {
     pub logged_at: Option<Position>,
     /// They may start with some that the consumer has. `None` is one that has yet to come.
     ranges: Ranges,
+    /// What `ranges` reads with, if they are from the log.
+    pub reader: Option<SetReader>,
     /// What has been taken from `ranges` and is still to be offered.
     read: VecDeque<Result<Option<Range>, Fault>>,
     /// It waits for such a range.
@@ -98,7 +100,7 @@ impl Version {
             reader.will_read(&sets);
             reader
         });
-        let mut sets = VecDeque::from(sets);
+        let (mut sets, own_reader) = (VecDeque::from(sets), Some(reader.clone()));
         let ranges = Box::new(move |can_wait| {
             let set = loop {
                 let read = reader.read(*sets.front()?, can_wait).map_err(Fault::from);
@@ -125,6 +127,7 @@ impl Version {
             slot,
             logged_at,
             ranges,
+            reader: own_reader,
             read,
             block,
             counts_bytes,
@@ -176,6 +179,7 @@ impl Version {
         Self {
             slot,
             logged_at: None,
+            reader: None,
             ranges: Box::new(ranges),
             read: VecDeque::new(),
             block: Some(block),

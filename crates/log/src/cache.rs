@@ -80,6 +80,11 @@ impl BlobCache {
         self.newest.items.front().map(|item| item.position)
     }
 
+    /// Whether the blob is among those that go next: the oldest quarter of the newest.
+    pub fn is_leaving(&self, position: Position) -> bool {
+        self.newest.index_of(position).is_some_and(|at| at < self.newest.items.len() / 4)
+    }
+
     pub fn get(&self, position: Position) -> Option<&Bytes> {
         let mut parts = [&self.newest, &self.awaited].into_iter();
         parts.find_map(|part| Some(&part.items[part.index_of(position)?].blob))

@@ -172,6 +172,25 @@ fn memory_serves_the_newest_blobs_and_no_more_than_its_share() {
 }
 
 #[test]
+fn blobs_that_leave_memory_after_a_reader_behind_has_listed_them_are_still_read_together() {
+    let (disk, blob) = (SimDisk::new(4), bytes::Bytes::from(vec![5; 10_000]));
+    let options =
+        keelway_log::Options { cache_bytes: 2 << 20, ..keelway_log::Options::new(7, 1 << 30) };
+    let mut log = keelway_log::Log::open(std::sync::Arc::new(disk.clone()), options).unwrap();
+    let mut append_more_than_the_cache_holds = || {
+        let positions = [(); 250].map(|()| log.append(b"", blob.clone()));
+        log.commit().unwrap();
+        (positions, log.reader().reading_ahead())
+    };
+    let (positions, reader) = append_more_than_the_cache_holds();
+    reader.will_read(positions.map(|position| (position, blob.len())));
+    append_more_than_the_cache_holds();
+    let reads = disk.reads();
+    assert!(positions.iter().all(|&position| reader.blob(position).unwrap() == blob));
+    assert!(disk.reads() - reads < 25, "{} reads", disk.reads() - reads);
+}
+
+#[test]
 fn a_small_blob_counts_for_the_whole_buffer_that_it_keeps() {
     let mut log = open(&SimDisk::new(4)).unwrap();
     let buffers = [(); 60].map(|()| bytes::Bytes::from(vec![5; BLOB_CELL_BYTES]));

@@ -115,6 +115,7 @@ Within a subject, the decisions that still stand come first. The last column nam
 | Entry | Decision or finding | Replaced |
 | --- | --- | --- |
 | [follower-list](follower-list.md) | A follower's list costs no block. | |
+| [freed-sets](freed-sets.md) | One late set frees many MB: the cache, the ledger's pace and `tail`'s two threads. | |
 | [parents-across-a-halt](parents-across-a-halt.md) | A link with the greatest offset finds its parent by id. | |
 | [grpc-or-plain-frames](grpc-or-plain-frames.md) | gRPC carries the bytes too, since plain frames saved under 0.02 cores. | |
 | [old-or-new-first](old-or-new-first.md) | A follower that is slower than the chain gets old ranges first, and a faster one new ranges. | |

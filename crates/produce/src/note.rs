@@ -109,32 +109,31 @@ fn read(folder: &dyn Disk, chain_version: u16) -> io::Result<Option<BegunSlots>>
 
 /// It changes nothing that the files say.
 fn set_room_aside(folder: &dyn Disk, chain_version: u16) -> io::Result<()> {
-    if is_missing(folder) {
+    if has_room(folder) {
+        return Ok(());
+    }
+    if folder.size_of(NOTE_FILE).is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
         write(folder, &to_text(chain_version, &BegunSlots::default()))?;
     }
     let (bytes, names) = (MOST_BYTES as u64, [NOTE_FILE, COPY_FILE]);
-    if names.iter().all(|name| folder.size_of(name).is_ok_and(|size| size >= bytes)) {
-        return Ok(());
-    }
     names.iter().try_for_each(|name| folder.open_for_overwriting(name)?.allocate(bytes, bytes))?;
     folder.sync_folder()
 }
 
-fn is_missing(folder: &dyn Disk) -> bool {
-    folder.size_of(NOTE_FILE).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+fn has_room(folder: &dyn Disk) -> bool {
+    let is_whole = |name| folder.size_of(name).is_ok_and(|size| size >= MOST_BYTES as u64);
+    is_whole(NOTE_FILE) && is_whole(COPY_FILE)
 }
 
 /// A crash leaves the old text or the new.
 fn write(folder: &dyn Disk, text: &str) -> io::Result<()> {
+    // A copy that is made only now might not outlast a loss of power that tears the note.
+    if !has_room(folder) {
+        return state_file::replace(folder, NOTE_FILE, text.into());
+    }
     let blocks = Blocks::holding(text.as_bytes());
     let overwrite = |name| folder.open_for_overwriting(name)?.write_durably(0, &blocks);
-    overwrite(COPY_FILE)?;
-    if is_missing(folder) {
-        // A file that is made in place would read as damaged until it is written.
-        folder.rename(COPY_FILE, NOTE_FILE)?;
-        return folder.sync_folder();
-    }
-    overwrite(NOTE_FILE)
+    overwrite(COPY_FILE).and_then(|()| overwrite(NOTE_FILE))
 }
 
 fn to_text(chain_version: u16, BegunSlots { all_below, runs, listed }: &BegunSlots) -> String {
@@ -172,9 +171,12 @@ mod tests {
         let (runs, listed) =
             (vec![(u64::MAX, u64::MAX); 32], (u64::MAX - 255..=u64::MAX).collect());
         let longest = BegunSlots { all_below: 9, runs, listed };
-        for (seed, steps) in (0..20).flat_map(|seed| (0..8).map(move |steps| (seed, steps))) {
+        for (seed, steps) in (0..40).flat_map(|seed| (0..8).map(move |steps| (seed, steps))) {
             let disk = SimDisk::new(seed);
-            set_room_aside(&disk, 7).unwrap();
+            // A start on a full disk sets no room aside.
+            if seed >= 20 {
+                set_room_aside(&disk, 7).unwrap();
+            }
             write(&disk, &to_text(7, &old)).unwrap();
             disk.crash_after(steps);
             let is_stored = write(&disk, &to_text(7, &longest)).is_ok();

@@ -306,8 +306,7 @@ async fn a_rotation_neither_follows_a_schedule_nor_fills_the_place_of_a_deleted_
     wait_for(&node, |_| rig.settings.data_dir.join("rotation-end").exists());
     node.stop().unwrap();
     std::fs::remove_file(&files[0]).unwrap();
-    // The rig's own tip would be in the deleted file, which is the sign of a corrected schedule.
-    let node = keelway_node::Node::start(rig.settings.clone()).unwrap();
+    let node = rig.start();
     node.set_tip(Some(2 * TIP + 500));
     wait_for(&node, |status| status.ready);
     assert!(node.fetch_block(TIP, block.id()).await.unwrap().pieces.concat() == block.bytes);

@@ -34,8 +34,15 @@ Each cell is p99 in ms, of two runs on a quiet host. Every block came.
 | 1. Pressure ends whenever a batch has not waited | 12, 9.2 | 8.7, 7.2 | 102, 29 | 38, 1,999 | 36, 7.9 | 6.6 to 7.2 |
 | 2. Lone packets wait a few ms in a flood | 14, 24 | 13, 5.6 | 24, 10 | 1,999, 10 | 1,999, 9.0 | 6.7 to 7.4 |
 
-The present rule has no row, since its only run on eight cores had a host that took much of the CPU. Both builds then lost most blocks of the + cases. **So a p99 under 10 ms is not shown.**
-On four cores of a busy machine, at half of these loads and with spare time off, one run each of false trees +, false versions + and early copies + gave 7.3, 6.9 and 6.4 ms, against 15, 20 and 9.5 before.
+The present rule, in three runs of each in turn. It also has the larger ring and the other changes of the same time. A * marks a run in which the host took CPU away.
+
+| Build | Peak flood | All tactics | Early copies + | False trees + | False versions | False shapes + | Cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 12*, 5.9, 10 | 22*, 12, 13 | 50*, 46, 96 | 111*, 80, 80 | 20*, 27, 18 | 22*, 58, 29 | 3.0 to 5.8 |
+| Now | 9.5*, 11, 16* | 12*, 5.5, 5.1* | 17*, 15, 14* | 2 blocks lost*, 20, 76* | 14*, 10, 8.7* | 11*, 13, 11* | 3.4 to 6.7 |
+
+**So a p99 under 10 ms is not met,** and the plain peak flood gained nothing. False trees + is dearer than before: on four cores, with spare time off, it took 2.3 cores against 1.9, with 2.7 times as much in signatures. Why was not traced.
+What stands in the way on eight cores was not measured by phase.
 
 - **Step 1 held the wait at its threshold.** All seven workers checked until packets were 2 ms late, so p50 went from 1.8 to 3.6 ms, to check half of a flood. Now pressure lasts while the flood does, and only spare cores check.
 - **The 1,999 was a new bug.** By reading, a worker that lost its core during a trial left the rest of that set in the queue, which let go of it. The set then lay aside behind forgeries until the flood ended. Such packets are now parked again (`a_set_outlasts_a_flood_while_the_worker_that_checks_it_has_no_core`).

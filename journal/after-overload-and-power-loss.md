@@ -46,7 +46,7 @@ Each is one run, on new machines.
 | 3, as run 1 | 10 s, 11 s and 18 s | 24 s, 28 s and 58 s | all 398,853 deliveries came, 50,813 of them as `late` |
 | 4, with four hostile seats | 32 s, 37 s and 69 s | 64 s, 68 s and **never**: 3,553 were lacking after 115 s | no wrong byte |
 
-In run 4 the slowest member also took 20 s to open its log. Two fifths of its samples, which is all of the ledger's thread, were in `limit_open_slots`: it holds thousands of slots in part, and each new one walked them all.
+In run 4 the slowest member also took 20 s to open its log. Two fifths of its samples, which is all of the ledger's thread, were in `limit_open_slots`: it holds thousands of slots in part, and each new one walked them all. That is [bug 13802](bugs/13802-open-slots-counted-at-each-new-one.md), whose fix was not run on these machines.
 The report counts 155 of that member's lacking blocks as silent holes. It was still fetching when the run ended.
 
 **A lead, not traced.** One hostile seat signs two versions in each round, and the testnet sends each to two members, once. Nobody reported 617 of those 3,000 lies, all from the overload or the outage. In none of them did both versions come in time, so the full links had probably dropped one.
